@@ -69,7 +69,7 @@ A look must not mistake a missing field for a thermostat with no hold, so any ga
 Twins are not safe here: an event that is left out is cancelled, and a stale copy cannot know that it is stale.
 
 EPRI's client library was built with three small fixes for its age, and run over mutual TLS against a real server and bridge. Its sample was changed only to use TLS, to offer the data points, and later to opt in.
-TRIAL
+It registered, sent its readings, and took six events from a real call. While it opted out, none was acknowledged. Once it opted in to the repeats, all six were, and it started them on time with the right offset and length. The bridge was then killed and started again, and the event cancelled: all six ends were modified, and none was cancelled by omission. A cancellation of an event was not tried against it.
 Every message that the tests make the server send also passes the standard's schema, by `xmllint`, when `REBOUND_TEST_OPENADR` names `oadr_20b.xsd`.
 
 ## On real servers
@@ -78,6 +78,8 @@ The test has 120 simulated homes, three servers, the bridge's own process and th
 The bridge is killed twice between a write's acceptance and its answer. The cut is shortened, and the cloud is down from five minutes before its end. The judge goes by what the thermostats stored, and takes only the bridge's answers from its log.
 
 It admitted 0.96 kW a home, gave 1.14, broke no promise and failed no guard. The statement paid 138 kWh for a true 141.
+
+One run then showed 50 overbooked minutes. The judge had been given each acknowledgement at the world's next tick, after a booking that it had allowed. With three more minutes of that delay, two runs showed 415 and 970. With each dated as it was sent, two such runs and six plain ones showed none.
 
 ## Speed
 

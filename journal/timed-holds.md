@@ -102,6 +102,7 @@ More wrong guesses:
 - **That it came from the free heat's slope,** which run time drives to its limit of 0.5. At zero the night fell by 0.1 kW, and so did the evening's peak, which is the ceiling.
 - **That it came from hours of lockout in the history,** which pass for a compressor and strips together. Leaving those houses out of the free heat changed nothing.
 
-What is known of it: the zone finds the afternoon 2.9 °C warmer than forecast, takes that for sunshine, and lets it fade. Had it lasted, the night would have been right. These runs begin at 11:00, so no night has been seen. A bridge that has run for a week may not have this error, and that is the next thing to try.
+What is known of it: the zone finds the afternoon 2.9 °C warmer than forecast, takes that for sunshine, and lets it fade. Had it lasted, the night would have been right. These runs begin at 11:00, so I guessed that having seen a night would cure it. Begun at midnight, seed 7721 was admitted 0.21 in place of 0.30.
+Untried: reading a history of run time by each stage, with a curve of capacity in place of one of efficiency; and scaling the inverters by what their transformers' meters have read at night.
 
 In drawn night 1001 with 30% on timed holds, planning them was 29% of the processor's time up to 20:00. Of that, 18 points went on opening a round for each order, and 10 on the search. Sharing one round among the orders is untried.

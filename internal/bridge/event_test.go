@@ -125,10 +125,12 @@ func (u *utility) startBridge() <-chan struct{} {
 		defer close(ended)
 		for lines.Scan() {
 			var line struct {
+				Time        time.Time
 				Msg, Device string
 				Report      protocol.Report
 			}
 			reports := json.Unmarshal(lines.Bytes(), &line) == nil && line.Msg == bridge.ReportMessage
+			line.Report.At = u.clock.At(line.Time)
 			if u.mu.Lock(); reports {
 				u.said[line.Device] = append(u.said[line.Device], line.Report)
 			} else {

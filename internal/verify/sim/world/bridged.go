@@ -12,7 +12,7 @@ import (
 // Their own connections then only listen, so that the judge knows which plans were sent.
 type Cloud interface {
 	// Live tells it of one tick in a thermostat's life. It returns the holds that the thermostat then stores,
-	// and the reports with news that its bridge has sent since the last call.
+	// and the reports with news that its bridge has sent since the last call. Each one's At is the true time at which it was sent.
 	Live(now protocol.Instant, id string, tick Moment) ([]device.Entry, []protocol.Report)
 }
 
@@ -60,20 +60,25 @@ func (p *Partition) visitCloud(n *node, r *room, stages device.Stages) {
 	}
 	p.followEntries(n, t)
 	for _, report := range reports {
+		// The dispatcher may have acted on it since, so the log must have it when it was sent.
+		say := func(entry judge.Entry) {
+			entry.At, entry.Device = report.At, n.store.name
+			p.log(entry)
+		}
 		if report.Held > said.Held {
 			if report.Held > t.stored {
 				p.note(n, judge.Entry{Kind: judge.Breach, Reason: "its bridge acknowledged a plan that the thermostat does not follow"})
 			}
-			p.note(n, judge.Entry{Kind: judge.Acknowledged, Version: report.Held})
+			say(judge.Entry{Kind: judge.Acknowledged, Version: report.Held})
 		}
 		if report.Declined > said.Declined {
-			p.note(n, judge.Entry{Kind: judge.Declined, Version: report.Declined})
+			say(judge.Entry{Kind: judge.Declined, Version: report.Declined})
 		}
 		said.Held, said.Declined = max(said.Held, report.Held), max(said.Declined, report.Declined)
 		for _, note := range report.Notes {
 			if note.Number > said.LastNote {
 				said.LastNote = note.Number
-				p.note(n, judge.Entry{Kind: judge.Noted, Note: note})
+				say(judge.Entry{Kind: judge.Noted, Note: note})
 			}
 		}
 	}
