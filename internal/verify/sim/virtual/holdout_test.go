@@ -92,6 +92,26 @@ func TestAReportGoesByTheHoldoutBesideOtherOrders(t *testing.T) {
 	}
 }
 
+// A dozen of these transformers would be over 2% of the homes.
+func TestAProtectedCutAtFullDepthHasAHoldoutOfSingleHomes(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	var report schema.Reduction
+	options := ledger
+	options.Reported = func(r schema.Reduction) { report = r }
+	simulate(t, parse(t, `
+run: {start: d1 16:35, end: d1 17:05}
+home_mixes_pct: {street: {heat_pump: 100}}
+grid: {limit_x_nameplate: 1.5, feeders: [{name: oak, home_mix: street, split_into_feeders: 4, transformers: [{count: 264, kva: 100, homes_each: 20}]}]}
+timeline:
+- {at: d1 16:45, do: protect, scope: all}
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 30, ask_kw_per_home: 2.5}
+`), options)
+	if h := report.Holdout; h == nil || h.Homes > 110 || h.SpeaksFor < 5000 {
+		t.Errorf("the holdout is %+v", h)
+	}
+}
+
 func TestATargetAtFullDepthGetsTheRoomOfAWideHoldoutBack(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()

@@ -2,9 +2,11 @@ package virtual
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
@@ -58,4 +60,55 @@ func TestTheReportOfAThinMorningIsStillOff(t *testing.T) {
 func TestTheReportOfStripsIsStillOff(t *testing.T) {
 	t.Parallel()
 	requireMeansAsRecorded(t, firstSeeds(load(t, "all-strips", scenario.Options{Until: "d1 20:12"}), 4), reportErrorKW.stillOver(0.04))
+}
+
+// inverterStreet is a feeder of heat pumps that modulate. It takes what is added to their type, and then the rest of the night.
+const inverterStreet = `
+home_mixes_pct: {street: {inverter: 100}}
+home_types:
+  inverter:
+    heat_pump_kw: 3.2
+    compressor_min_off_s: 300
+    compressor_min_on_s: 300
+    defrost: {below_c: 4.4, every_min: 56.5, for_min: 3.5}
+    speeds:
+    - {heat_kw: {-29: 1.2, -15: 1.9, -8: 2.3, 8: 2.8}, draw_kw: {-29: 0.75, -15: 0.84, -8: 0.82, 8: 0.58}}
+    - {heat_kw: {-29: 3.6, -15: 5.9, -8: 6.8, 8: 10.2}, draw_kw: {-29: 2.7, -15: 3.05, -8: 3.0, 8: 2.9}}
+    %s
+grid: {limit_x_nameplate: 1.5, feeders: [{name: oak, home_mix: street, transformers: [{count: 20, kva: 100, homes_each: 20}]}]}
+%s`
+
+// lastCutOfInverters returns the kW a home by which the report of a night's last cut is too high.
+func lastCutOfInverters(t *testing.T, more, night string) float64 {
+	short.Skip(t)
+	t.Parallel()
+	_, result := simulate(t, parse(t, fmt.Sprintf(inverterStreet, more, night)), ledger)
+	e := result.Events[len(result.Events)-1]
+	t.Logf("%.3f kW a home are reported, for a true %.3f", *e.Reported, *e.Mean)
+	return *e.Reported - *e.Mean
+}
+
+func TestCompressorsThatRunFlatOutAreNotMeasuredAgainstStripsThatTheyHaveYetToNeed(t *testing.T) {
+	if over := lastCutOfInverters(t, "backup_strip_kw: 7", `
+run: {start: d1 15:00, end: d1 18:10}
+weather: {outdoor_c_by_zone: {default: [{at: d1 15:00, c: -20}, {at: d1 19:00, c: -23}]}, forecast_too_warm_by_c: 2}
+home_model: {heat_loss_kw_per_c: {lognormal_median: 0.14, sigma: 0.2}}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 60, ask_kw_per_home: 2.5}`); math.Abs(over) > 0.07 {
+		t.Error("that is over 0.07 out")
+	}
+}
+
+// Expected to fail: see journal/bugs/baseline_sinks_late_in_recovery.md.
+func TestACutAfterElevenHoursUnderPlansIsStillReportedLow(t *testing.T) {
+	if over := lastCutOfInverters(t, "", `
+run: {start: d1 15:20, end: d2 05:10}
+weather: {outdoor_c_by_zone: {default: [{at: d1 15:00, c: -6}, {at: d2 07:00, c: -12}]}}
+devices: {temperature_step_c: 0.1}
+home_model: {heat_capacity_kwh_per_c: {uniform: [0.9, 2.5]}, mass: {kwh_per_c: {uniform: [3, 12]}, coupling_kw_per_c: {uniform: [1.4, 3.7]}}}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
+- {at: d1 16:52, do: call_event, event: E2, start: d2 04:00, duration_min: 60, ask_kw_per_home: 0.8}`); over > -0.04 || over < -0.18 {
+		t.Error("it is known to be about 0.1 low")
+	}
 }
