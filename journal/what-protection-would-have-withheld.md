@@ -32,4 +32,6 @@ Leaving whole protected transformers out of the cut would measure this. A holdou
 
 ## What is left
 
+The "with room" column was a bug: a simulation differs from the forecast even with no turns. [Nothing is now withheld before the first turn](sorting-wrong-reports.md#what-was-wrong).
+
 After an outage it is still up to 0.1 kW a home high, which is inside the report's band for so few homes but is a large share of so small a cut. A feeder's limit, and an order that begins in the cut, still go by the limit. So does the promise, so such a cut can show a shortfall.

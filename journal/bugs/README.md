@@ -6,6 +6,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 - [An amendment can get less than a cancel and a call](amendment_gets_less_than_cancel_and_call.md)
 - [Baseboards behind hubs can add load in a quarter hour of their cut](baseboards_behind_hubs_dip.md)
+- [Late in a long recovery, the baseline of inverters in heavy houses sinks](baseline_sinks_late_in_recovery.md)
 - [A deep cut of one hour on a level load ends in a peak](brief_cut_frees_batteries_into_peak.md)
 - [A call just after a flicker passes a transformer's limit](call_after_a_flicker_passes_the_limit.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
