@@ -57,10 +57,11 @@ We guessed that the report's swings were noise in its baseline, to be smoothed a
 
 ## What is left
 
-- **The report.** Calm nights 5005 and 5033 overshoot in their second cuts, which are reported 0.1 too low. The report itself stays in its corridor.
+- **The report.** Calm nights 5005 and 5033 overshoot in their second cuts, which are reported 0.1 too low. The report itself stays in its corridor. Neither has been played again since the audit was mended.
 - **`small-ask`** passed on 4 seeds of 4 while we tuned, and then on 3 of 5 fresh ones. Its report has the same error on every seed, which [a longer run before the cut halves](bugs/light_ask_of_baseboards_strays.md).
 - **Few homes.** At 1,300 homes of baseboards the report is 0.05 out in a quarter hour, part of it the twins' own chance. No corridor then passes both `delivered` and `overshoot` at an ask of 0.5, and we keep the promise.
 - **Protection.** The guard's twins are unprotected, so it counts what protection withholds as the cut's. `all-electric` under protection, asked for 0.4, is reported at 0.39 and judged at 0.72.
 - **Lost links or servers.** The last plans give their margin, as they must. That is all of `two-events`' overshoot.
 - **A partition whose transformers have no room** cannot be trimmed, and the others lean against it only after five minutes. Leaning by what partitions foresee would be quicker. It was not tried.
+- **Sampling the live feed** drafts each report every five seconds, with or without a reader. That was 14% of two workers' time early in a cut of six million devices. A draft that the feed and the balance shared would save little, since the balance is a sixth as frequent.
 - **Heaters behind hubs** are still not trimmed.
