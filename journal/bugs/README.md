@@ -7,7 +7,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An amendment can get less than a cancel and a call](amendment_gets_less_than_cancel_and_call.md)
 - [Baseboards behind hubs can add load in a quarter hour of their cut](baseboards_behind_hubs_dip.md)
 - [Late in a long recovery, the baseline of inverters in heavy houses sinks](baseline_sinks_late_in_recovery.md)
-- [A deep cut of one hour on a level load ends in a peak](brief_cut_frees_batteries_into_peak.md)
 - [A call just after a flicker passes a transformer's limit](call_after_a_flicker_passes_the_limit.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
@@ -59,6 +58,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A series' first peak can get less when it is moved, or cancelled and called again](peak_called_again_can_get_less.md)
 - [Pickup schedules free cars into an overload](pickup_frees_cars_into_overload.md)
 - [A pickup refuses tomorrow's call](pickup_refuses_tomorrows_call.md)
+- [Plans that are made before a cut can end in a peak most of a day later](plans_end_owing_at_their_deadline.md)
 - [A polled battery keeps a dead hub's limit](polled_battery_keeps_dead_hubs_limit.md)
 - [A cancel held preheated homes for hours, with room to spare](preheated_homes_held_with_room_to_spare.md)
 - [Preheated homes that read in whole degrees are underreported](preheated_whole_degree_homes_underreported.md)
@@ -146,6 +146,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Under a boost, a minimum run could heat a house over 1.5 °C above its setpoint](boosted_run_passes_ceiling.md)
 - [Heaters whose breakers had been off for hours were credited](breaker_off_heaters_credited.md)
 - [A Mosquitto bridge could never log in](bridge_is_refused_in_wrong_form.md)
+- [A deep cut of one hour on a level load ended in a peak](brief_cut_frees_batteries_into_peak.md)
 - [Bright days in a history were taken for events](bright_days_taken_for_events.md)
 - [Part of an export passed for the whole over HTTP/1.0](broken_export_looks_whole_over_http10.md)
 - [A broken link made drains and moves fail](broken_link_blocks_drain.md)

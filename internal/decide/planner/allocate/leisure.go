@@ -2,8 +2,8 @@ package allocate
 
 import "northmere.example/rebound/internal/decide/planner/measure"
 
-// Both a feeder's load and its no-event peak are matters of chance, and a third of those that run at their ceilings for hours pass
-// their peaks. So a recovery takes only as much of its room as its guards need. Each round's verdict is of the room
+// Both a feeder's load and its no-event peak are matters of chance, so one that runs at its ceiling for hours often passes
+// its peak. So a recovery takes only as much of its room as its guards need. Each round's verdict is of the room
 // that the last one chose, so the choice settles where the guards are just safe.
 
 // Leisure is how well a recovery can do without the last of the feeder's room, from 0 to 1.
