@@ -42,21 +42,22 @@ func TestASectionIsSampledBesideAHoldoutOfTransformers(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	s := newStreet(t, 64, 49_000, 4)
-	// One offer of one section may be out by a few percent either way, which a large event evens out.
-	offers := func(pool int) (firm protocol.Watts, work Work) {
-		for length := protocol.Minute(90); length <= 240; length += 30 {
+	var search, sampling Work
+	for length := protocol.Minute(90); length <= 240; length += 30 {
+		offer := func(pool int, work *Work) protocol.Watts {
 			order := s.order(10, length, 0)
 			order.Ask, order.Pool, order.Holdout = everything, pool, Holdout{Transformers: []int{0, 31}}
-			offer := Propose(s.problem(), order)
-			firm += offer.Firm
-			work.Add(offer.Work)
+			got := Propose(s.problem(), order)
+			work.Add(got.Work)
+			return got.Firm
 		}
-		return firm, work
+		exact, sampled := offer(4*s.homes()-1, &search), offer(4*s.homes(), &sampling)
+		if ratio := float64(sampled) / float64(exact); exact == 0 || ratio < 0.98 || ratio > 1.02 {
+			t.Errorf("for %d minutes a sample gives %d W, and every home %d W", length, sampled, exact)
+		}
 	}
-	exact, search := offers(4*s.homes() - 1)
-	sampled, sampling := offers(4 * s.homes())
-	if ratio := float64(sampled) / float64(exact); ratio < 0.98 || ratio > 1.02 || 4*sampling.Steps > 3*search.Steps {
-		t.Errorf("a sample gives %d W after %+v, and every home %d W after %+v", sampled, sampling, exact, search)
+	if 4*sampling.Steps > 3*search.Steps {
+		t.Errorf("samples take %+v, and every home %+v", sampling, search)
 	}
 }
 

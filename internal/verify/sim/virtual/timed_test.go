@@ -49,7 +49,7 @@ func TestACancelBeforeTheStartTakesTimedHoldsBack(t *testing.T) {
 	call := strings.Replace(timedCall, "16:50", "16:20", 1)
 	street := timedStreet + allTimed + "run: {end: d1 19:00}\n"
 	result := runTimed(t, street+call+"- {at: d1 16:35, do: cancel_event, event: E1}\n")
-	// By chance, these homes draw 0.04 kW less than their twins even with no call.
+	// By chance, these homes draw 0.05 kW less than their twins even with no call.
 	_, uncalled := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(street), "", scenario.Options{})), ledger)
 	if kW := cutBetween(result, 60, 180) - cutBetween(uncalled, 60, 180); kW > 0.01 {
 		t.Errorf("homes still gave %.2f kW", kW)
