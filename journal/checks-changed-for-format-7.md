@@ -113,3 +113,47 @@ A fault on a worker still excuses every shard, even if that worker owns none. Wh
 | Mixed holds, and the seeded shifts and seasons | They gained holdouts or new targets, so their seeds play differently |
 | The console's dialogs | One test now waits for a rival's cancel to reach the shards, and lost no assertion. The dialog for a new target is listed with a reason, and not tried against a change |
 | Wording, columns, metrics and stubs | Read. They follow the product, and are compared as exactly as before |
+
+## Since 6503ddf9: the bridge, samples and the check after bookings
+
+Every removed or changed line of a test, the judge, the world, the scenarios and the records was read, commit by commit, so that a new test which was loosened later shows too. Figures are from single runs. The estimate's fitting and the stand-in cloud were not read.
+
+No old guard's limit or arithmetic moved. The world of devices with firmware is as it was.
+
+### Weaker, and left so
+
+| Check | What it lost |
+|---|---|
+| The records of named scenarios | Two guards that passed were recorded as failing: `burlington-notice`, `debt`, from 0.92 to 1.05 of its limit, and `cold-week`, `reported`, from 0.78 to 1.20. `two-peaks` went from 1.38 to 1.71 on `delivered`, and `two-peaks-one-feeder` from 2.28 to 2.60 on `feeder_rebound` |
+| `booked_peak`, which is new | At first any finding failed a recorded test. It is now a figure that stops at 2, with a luck of 0.4. So a record of 0 allows 1.2: a peak of 106% on every deal, or one of any height on two deals of four. A record over 1 allows more than 2, so that scenario can never fail it, and is never asked to leave the list of known failures. The guard also takes the planner's word. The planner's end and the judge's have tests, but the way between them, through the owner and the log, has none. Nor has the alarm `new_peak` |
+| `TestACutThatCannotKeepItsMarginStillKeepsItsPromise`, which is new | It wanted 96% of a promise of 1.08 times the expected cut. It now wants 90% of 1.05 times, and gets 94%. The first form gets 92%, and fails. Without its fix it gets 29%, so it still catches that |
+| Drawn nights with new targets | A freeze now comes at least 45 minutes after the last of them, as after any booking. No night tries a target in a freeze, and seeds with both play differently |
+| A live run's exports | One that breaks off is asked for up to ten times. So a live run no longer fails when a busy server cuts its answers short, and does not count how often |
+
+### Weaker, and repaired
+
+| Check | What it had lost | Now |
+|---|---|---|
+| The three tests of `device.Timed` | They were deleted for the bridge's seeded test, which is stronger in most ways. It caught a write that begins too late, an answer that denies a stored hold, and an acknowledgement before the hold is seen. It missed an open write that is not saved, and caps with no hold that are acknowledged | Two small tests catch those |
+| `TestASectionIsSampledBesideAHoldoutOfTransformers` | Its 2% had moved from one offer to the sum of six | It holds for each of the six. The worst is 1.1% out |
+
+### Rightly changed, or as strict
+
+| Check | Why |
+|---|---|
+| A cancel before timed holds begin | It allowed 0.05 kW a home, which these homes pass with no call at all: 0.051. It allows 0.01 more than that. They give 0.049 |
+| Timed thermostats in the world | A hold that is stored counts for the floor whatever its bridge believes, which is stricter. Writes still take up to five minutes and are never lost. But a look at the thermostat is instant and free, and a maker's allowance delays nothing unless `write_wait_min` is set. Only the bridge's own tests lose writes |
+| The rival | It searches more settings, and calls homes with spare batteries first. It no longer tries a ramp of 300 minutes on shallow setbacks. Its figures are not comparable with older ones |
+| `six-million` | It has eight workers, which make its work easier. It also has two minutes less notice, goes on for half an hour of the cut, and loses its site for 38 minutes for 4 |
+| A recovery with time to spare | It follows the new rule, and bounds the load where it bounded the ceiling. All the room is now required at a debt of 0.24, for 0.2 |
+| A brief cut on a level load | The expected failure became an ordinary test, at the very limit that it named |
+| An hour on a cold morning | One refusal in 32 was allowed for a while. None is again |
+| The estimate's page | Its second transformer is twice as large, since the first no longer headed the list of strained ones. No claim was dropped |
+| The judge's `FirmByFeeder`, and backups in `sim/cluster` | Each passes over what made it panic: a feeder with no minute to judge, and a device that has moved to the other shard |
+| Leans, corridors, hosts and wording | Read. They follow new signatures, with the same cases and limits |
+
+### New tests
+
+Twenty new tests of fixes were run on 53d0816d, in the simulator, forecast, settlement, auction, ledger, shard and replication. Nineteen fail there. The other, of a battery that rests at its usual charge, guards against a later fault, and fails when that is put back. None that was read asserts nothing.
+
+`TestDrawnFleetsGiveWithinFifteenPercentOfTheirEstimates` is skipped unless it is given `-fleets`, so it guards nothing by itself. `TestBaseboardsBehindHubsStillDipFarBelowTheirPromise` and `TestRelaysThatOverstateByATenthStillGiveLessThanIsReported` expect open bugs, and have no bound on how much worse those may get.
