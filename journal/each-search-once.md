@@ -35,7 +35,7 @@ Offers for all there is, at a scale of 0.025, or 0.006 for `six-million`. Times 
 
 | Whole nights, before and after | Admitted | Firm | Added overloads | Guards failed |
 |---|---|---|---|---|
-| `deep-cold` at 0.02, seeds 8401 and 8402 | 0.686, 0.678; 0.687, 0.685 | 0.718, 0.695; 0.713, 0.694 | 0, 1; 0, 1 | |
+| `deep-cold` at 0.02, seeds 8401 and 8402 | 0.686, 0.678; 0.687, 0.685 | 0.718, 0.695; 0.713, 0.694 | 0, 1; 0, 1 | None |
 | `six-million` at 0.001, all night, seeds 8401 to 8403 | The same | 2.21, 2.22, 2.29; 2.22, 2.20, 2.27 | None | `reported` and `feeder_rebound` in all six. **Afterwards `debt` too, on one:** batteries owed 5.7% in place of 3.8 |
 | Five drawn nights of 5,200 homes | The same | Within 0.01 | One more, on one | One fewer |
 
@@ -73,6 +73,8 @@ A preview must make every plan, since [what was shown is what is booked](what-wa
 
 Those fleets have about eight sections. With 600,000 homes, six estimates were from 0.3 to 2.0% under their previews.
 They took 2.2 to 2.9 s there, which was no quicker. I had let them wait, as a preview does, up to 2 s for the answers to a cancel, and among so many links some are always slow. They no longer wait.
+At 591f8d0f six took 0.8 to 1.1 s at rest, where a preview took 2.0 to 2.9, and three of them were 1.1 to 2.0% under it. **The target of 0.3 s is missed.** From 12 s after a fleet-wide cancel they took 1.6 to 2.7 s, probably behind its planning, which outranks them.
+In those three runs a call 25 s after the start was answered in 6.1, 4.7 and 4.8 s, admitted 0.67 kW a home, and armed in 7.7, 6.8 and 6.9. The planner had changed again by then, and no older build ran beside it.
 
 An estimate costs a third of a preview. Over a third of that is forecasting and describing homes that are not in the sample, whose sums the feeder's ceiling needs.
 To reach 0.3 s it must skip whole sections. They differ by about 22% in kW a home, so that needs each one's last figure to scale by. It was not built.
