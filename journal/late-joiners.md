@@ -72,5 +72,5 @@ The rest had got no grant but were taken as booked, since a plan that replaces a
 | With protecting plans | 4.9% | 51 | 8.0 |
 | And by grants | 0.1% | 8.5 | 8.4 |
 
-What is left in the cold is mostly homes that first plans had no use for, and that a later round draws in. With learned models `deep-cold`'s p99 is still 55 to 70 s.
+What is left in the cold is mostly homes that first plans had no use for, and that a later round draws in. The test of 1,800 homes allows 1%, and has had 0.5 and 1.1% as the planner changed. With learned models `deep-cold`'s p99 is still 55 to 70 s.
 [At full size](each-search-once.md#at-full-size) the cancel after 15 s hides them, and the p99 went from about 12 s to 6.7.
