@@ -7,4 +7,5 @@
 - **Fix:** A gap follows air and walls apart, from the air's last reading, and its baseline runs from the mirror's at one end to the mirror's at the other.
   The fourth cause remains. Giving silent mirrors the mean drift of those that are heard gained 0.01 here, but put `real-homes-cold` 0.02 higher, and was not kept.
   On real servers, the cut was reported as 0.65 kW a home for 0.59, and the worst quarter hour was 0.14 out. In four virtual runs the cut was 0.05 to 0.09 high, and the worst quarter hour 0.12 to 0.21 out.
+  Split by device, the fill books 0.04 too little in the cut and as much too much after it, and the baseline is 0.03 high. A later run on real servers had 0.63 for 0.57, and 0.13. In that one the overridden homes' catching up made a quarter hour's true reduction negative, which the script also counts as a fault.
 - **Test:** `TestAMirrorsSunshineLastsThroughAGap` in internal/decide/settle, and `TestOverridesMadeOfflineAreStillMisreported` in internal/verify/sim/virtual, which is expected to fail

@@ -391,7 +391,8 @@ func (d *device) learnUse(p *past, power series) {
 	}
 	if least, _ := d.habit.extremes(); !used && (least*powerStep*d.habitScale() >= -leastUse*d.plant.Rated && !d.use.follows || !had) {
 		d.dropHabit()
-	} else if !had && !d.use.follows && !suppliesSteadily(p, power, leastUse*d.plant.Rated) {
-		d.use.follows, d.use.presumed = true, true
+	} else if !had && !d.use.follows || used && d.use.presumed { // a first piece may be too short to show a set rate
+		d.use.presumed = !suppliesSteadily(p, power, leastUse*d.plant.Rated)
+		d.use.follows = d.use.presumed
 	}
 }
