@@ -30,8 +30,9 @@ func runTimed(t *testing.T, text string) *judge.Result {
 	return result
 }
 
-// cutBetween returns the true reduction, in kW a home, between two minutes of a run.
-func cutBetween(result *judge.Result, from, until int) (kW float64) {
+// cutInFirst returns the true reduction, in kW a home, in the first minutes from 17:00.
+func cutInFirst(result *judge.Result, minutes int) (kW float64) {
+	from, until := 60, 60+minutes
 	for m := from; m < until; m++ {
 		kW += (result.Charts.Twin[m] - result.Charts.Load[m]) / float64(until-from)
 	}
@@ -51,7 +52,7 @@ func TestACancelBeforeTheStartTakesTimedHoldsBack(t *testing.T) {
 	result := runTimed(t, street+call+"- {at: d1 16:35, do: cancel_event, event: E1}\n")
 	// By chance, these homes draw 0.05 kW less than their twins even with no call.
 	_, uncalled := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(street), "", scenario.Options{})), ledger)
-	if kW := cutBetween(result, 60, 180) - cutBetween(uncalled, 60, 180); kW > 0.01 {
+	if kW := cutInFirst(result, 120) - cutInFirst(uncalled, 120); kW > 0.01 {
 		t.Errorf("homes still gave %.2f kW", kW)
 	}
 }
@@ -75,8 +76,8 @@ func TestATimedHoldKeepsTheLowestFloorWhenItsResidentTurnsFarDown(t *testing.T) 
 func TestOnlyHoldsThatCanBeWrittenInTimeArePromised(t *testing.T) {
 	street := strings.Replace(timedStreet, "typical", "heat_pumps", 1) + "run: {end: d1 19:00}\n"
 	result := runTimed(t, street+"devices: {pct_on_timed_holds: 100, write_wait_min: {uniform: [0, 120]}}\n"+strings.Replace(timedCall, "16:50", "16:20", 1))
-	if e := result.Events[0]; e.Admitted < 0.15 || cutBetween(result, 60, 90) < 0.9*e.Admitted || *e.Mean < e.Admitted {
-		t.Errorf("admitted %.2f, and gave %.2f kW a home in the first half hour and %.2f in all", e.Admitted, cutBetween(result, 60, 90), *e.Mean)
+	if e := result.Events[0]; e.Admitted < 0.15 || cutInFirst(result, 30) < 0.9*e.Admitted || *e.Mean < e.Admitted {
+		t.Errorf("admitted %.2f, and gave %.2f kW a home in the first half hour and %.2f in all", e.Admitted, cutInFirst(result, 30), *e.Mean)
 	}
 }
 

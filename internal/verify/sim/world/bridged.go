@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/device"
@@ -9,7 +10,7 @@ import (
 )
 
 // Cloud is a maker's cloud outside the world, through which a real bridge speaks for the timed thermostats.
-// Their own connections then only listen, so that the judge knows which plans were sent.
+// Their own connections then only listen, and never drop, so that the judge knows which plans were sent.
 type Cloud interface {
 	// Live tells it of one tick in a thermostat's life. It returns the holds that the thermostat then stores,
 	// and the reports with news that its bridge has sent since the last call. Each one's At is the true time at which it was sent.
@@ -42,7 +43,9 @@ func (p *Partition) overhear(n *node, e *event) {
 	t, d := n.timed(), &e.downlink
 	if d.Plan != nil && (len(t.plans) == 0 || d.Plan.Version > t.plans[len(t.plans)-1].Version) {
 		t.plans = append(t.plans, d.Plan)
-		p.followEntries(n, t)
+		if p.followEntries(n, t); d.Plan.Version == n.store.Memory.Held {
+			p.checkAnswer(n, t, d.Plan.Version)
+		}
 	}
 	if d.Recorded != 0 {
 		p.note(n, judge.Entry{Kind: judge.Told, Note: protocol.Note{Number: d.Recorded}})
@@ -66,9 +69,7 @@ func (p *Partition) visitCloud(n *node, r *room, stages device.Stages) {
 			p.log(entry)
 		}
 		if report.Held > said.Held {
-			if report.Held > t.stored {
-				p.note(n, judge.Entry{Kind: judge.Breach, Reason: "its bridge acknowledged a plan that the thermostat does not follow"})
-			}
+			p.checkAnswer(n, t, report.Held)
 			say(judge.Entry{Kind: judge.Acknowledged, Version: report.Held})
 		}
 		if report.Declined > said.Declined {
@@ -87,10 +88,34 @@ func (p *Partition) visitCloud(n *node, r *room, stages device.Stages) {
 	}
 }
 
-// followEntries finds the newest plan that the thermostat follows.
+// checkAnswer sets an acknowledgement against what the thermostat has. A plan that needs no write may be answered before it is overheard, and is checked then.
+func (p *Partition) checkAnswer(n *node, t *timedRoom, held protocol.Version) {
+	if len(t.entries) == 0 { // its hold has come and gone
+		p.storeLanded(n, t, held)
+	}
+	if held > t.stored && len(t.plans) > 0 && held <= t.plans[len(t.plans)-1].Version {
+		p.breach(n, &t.disowned, "its bridge acknowledged a plan that the thermostat does not follow")
+	}
+}
+
+// storeLanded logs a plan as stored when its entry landed, if one did.
+func (p *Partition) storeLanded(n *node, t *timedRoom, v protocol.Version) {
+	if at := t.landed[v]; at != 0 && v > t.stored {
+		t.stored = v
+		p.log(judge.Entry{At: at, Kind: judge.Stored, Device: n.store.name, Version: v})
+	}
+}
+
+// followEntries finds the newest plan that the thermostat follows. While it has an older hold too, its room is held until the later end, so it follows no new one yet.
 func (p *Partition) followEntries(n *node, t *timedRoom) {
 	for _, e := range t.entries {
-		p.store(n, t, e.Version)
+		if t.landed == nil {
+			t.landed = map[protocol.Version]protocol.Instant{}
+		}
+		t.landed[e.Version] = cmp.Or(t.landed[e.Version], p.now)
+		if !slices.ContainsFunc(t.entries, func(other device.Entry) bool { return !other.Keeps(e.Hold, p.now.Minute()) }) {
+			p.storeLanded(n, t, e.Version)
+		}
 	}
 	if len(t.plans) > 0 {
 		p.storeIfKept(n, t, t.plans[len(t.plans)-1])

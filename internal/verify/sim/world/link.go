@@ -164,7 +164,9 @@ func (p *Partition) updateLink(n *node, down Change) {
 	if up == n.up {
 		return
 	}
-	n.up, n.troubled = up, p.now
+	if n.up, n.troubled = up, p.now; p.bridged(n) {
+		return
+	}
 	if !up {
 		p.network.Connection(p.now, n.port, down)
 		return

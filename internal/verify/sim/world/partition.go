@@ -121,7 +121,7 @@ func (p *Partition) PortOf(d Device) (Port, bool) {
 }
 
 // Connected reports whether a device's link is up.
-func (p *Partition) Connected(port Port) bool { return p.nodes[port].up }
+func (p *Partition) Connected(port Port) bool { return p.nodes[port].up || p.bridged(&p.nodes[port]) }
 
 // Next returns when the partition next has something to do, or timed.Never if that is not before the run's end.
 func (p *Partition) Next() protocol.Instant {

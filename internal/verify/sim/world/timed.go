@@ -37,7 +37,8 @@ type timedRoom struct {
 	queuedAt protocol.Instant
 	// toldSetpoint is the resident's, as its cloud last heard.
 	toldSetpoint protocol.CentiC
-	// If a real bridge speaks for it, plans are those sent, and disowned says that the bridge has been caught denying a hold.
+	// If a real bridge speaks for it, plans are those sent, and landed has when each entry came. Disowned says that the bridge has given a false answer.
+	landed   map[protocol.Version]protocol.Instant
 	plans    []*protocol.Plan
 	disowned bool
 	// overrodeAt is when its resident ended the hold, until a reading has told of that.
