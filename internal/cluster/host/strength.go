@@ -18,11 +18,13 @@ import (
 const (
 	strengthLook = 5 * time.Second
 	// stolenMemory is about how long a busy neighbour is remembered. Most stay for minutes.
-	stolenMemory = time.Minute
+	stolenMemory = 3 * time.Minute
 	// strengthStep is the least change that is told, since each one moves shards.
 	strengthStep = 1.25
-	// The cost of planning is that of the last costMemory devices simulated, and is not told for under a fifth as many. They fade over costFades.
-	costMemory = 1e6
+	// The cost of planning is that of the last costMemory devices simulated, which span several kinds of work, and is not told for under costSample.
+	// They fade over costFades.
+	costMemory = 1e7
+	costSample = 2e5
 	costFades  = 10 * time.Minute
 )
 
@@ -81,7 +83,7 @@ func (c *cost) observe(done effort, stolen float64, mayChange bool) float64 {
 	c.lately = effort{kept*c.lately.devices + done.devices, kept*c.lately.took + done.took*leftBy(stolen)}
 	switch now := c.lately.took / max(c.lately.devices, 1); {
 	case !mayChange:
-	case c.lately.devices < costMemory/5:
+	case c.lately.devices < costSample:
 		c.told = 0
 	case c.told == 0 || max(now/c.told, c.told/now) >= math.Sqrt(strengthStep):
 		c.told = now

@@ -13,17 +13,18 @@ func TestStrengthFollowsALastingNeighbourAndIgnoresAPassingOne(t *testing.T) {
 		}
 		return told, changes
 	}
+	const long = int(5 * stolenMemory / strengthLook)
 	look(1, 0, true)
 	if told, _ := look(3, 0.4, true); told != 8 {
 		t.Errorf("a quarter of a minute of theft left %v", told)
 	}
-	if told, _ := look(60, 0.4, false); told != 8 {
+	if told, _ := look(long, 0.4, false); told != 8 {
 		t.Errorf("it changed to %v in a cut", told)
 	}
-	if told, changes := look(60, 0.4, true); told > 3.6 || changes != 1 {
+	if told, changes := look(long, 0.4, true); told > 3.6 || changes != 1 {
 		t.Errorf("after the cut it is %v, by %d changes", told, changes)
 	}
-	if told, changes := look(60, 0.02, true); told != 8 || changes > 5 {
+	if told, changes := look(long, 0.02, true); told != 8 || changes > 5 {
 		t.Errorf("it recovered to %v, by %d changes", told, changes)
 	}
 }
@@ -36,7 +37,7 @@ func TestCostLeavesOutStolenTimeAndIsForgottenWithNoPlanning(t *testing.T) {
 	if told := c.observe(effort{costMemory, 200 * costMemory}, 0.5, true); told != 50 {
 		t.Errorf("with half of the time stolen it is %v", told)
 	}
-	for range 2 * costFades / strengthLook {
+	for range 5 * costFades / strengthLook {
 		c.observe(effort{}, 0, true)
 	}
 	if c.told != 0 {
