@@ -31,6 +31,9 @@ Offers for all there is, at a scale of 0.025, or 0.006 for `six-million`. Times 
 | Held neighbours are skipped when a leaver's rhythm is weighed | 3% of `six-million`'s offer | The same checksums |
 | All of them | `speed-cold` 120 to 86 µs, `six-million` 1,030 to 385 | |
 
+**What it costs:** one section's depth now has its wider sample's error, until it is next sized. On 1,280 homes, three kept depths were 5.4% under a fresh search's, the same, and 1.7% over.
+In the first, the sample's strain was 1.09 where every home's was 1.00, and the power law's least exponent made much of that. The tests therefore compare sums over several cuts.
+
 [Joiners](late-joiners.md#two-turns-and-under-protection) have their own entry. Small events have no samples, so only the joiners' changes bear on them.
 
 | Whole nights, before and after | Admitted | Firm | Added overloads | Guards failed |

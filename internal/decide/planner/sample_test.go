@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -64,8 +65,25 @@ func TestASectionIsSampledBesideAHoldoutOfTransformers(t *testing.T) {
 func TestALargeEventIsSizedOnceForItsOfferAndTheRoundsAfterIt(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
+	// A kept depth has its sample's error, of up to 6% for one cut of one section. A large event has the mean of many.
+	var kept, searched [3]float32
+	t.Run("cuts", func(t *testing.T) {
+		for i, length := range [...]protocol.Minute{180, 110, 235} {
+			t.Run(fmt.Sprint(length), func(t *testing.T) {
+				t.Parallel()
+				kept[i], searched[i] = testSizedOnce(t, length)
+			})
+		}
+	})
+	if ratio := (kept[0] + kept[1] + kept[2]) / (searched[0] + searched[1] + searched[2]); ratio < 0.97 || ratio > 1.03 {
+		t.Errorf("second rounds keep depths of %.0f kW, and find %.0f", kept, searched)
+	}
+}
+
+// testSizedOnce returns the depth of a second round that keeps its offer's sizing, and of one that searches.
+func testSizedOnce(t *testing.T, length protocol.Minute) (kept, searched float32) {
 	s := newStreet(t, 64, 49_000, 4)
-	order := s.order(15, 180, 0)
+	order := s.order(15, length, 0)
 	order.Ask, order.Pool = everything, 4*s.homes()
 	offer := Propose(s.problem(), order)
 	s.book(offer.Proposals)
@@ -81,7 +99,7 @@ func TestALargeEventIsSizedOnceForItsOfferAndTheRoundsAfterIt(t *testing.T) {
 	}
 	searched, search := second(nil)
 	kept, keeping := second(offer.Deepest())
-	if kept < 0.97*searched || kept > 1.03*searched || 6*keeping.Steps > 5*search.Steps {
+	if 6*keeping.Steps > 5*search.Steps {
 		t.Errorf("the second round keeps a depth of %.0f kW after %+v, and finds %.0f after %+v", kept, keeping, searched, search)
 	}
 
@@ -91,4 +109,5 @@ func TestALargeEventIsSizedOnceForItsOfferAndTheRoundsAfterIt(t *testing.T) {
 	if !slices.Equal(sampled.Gives, exact.Gives) || 3*sampled.Work.Steps > 2*exact.Work.Steps {
 		t.Errorf("with a sample it expects %+v, and without %+v", sampled, exact)
 	}
+	return kept, searched
 }
