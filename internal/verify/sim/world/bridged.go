@@ -42,7 +42,7 @@ func (p *Partition) bridged(n *node) bool { return n.takesHolds && p.world.Cloud
 func (p *Partition) overhear(n *node, e *event) {
 	t, d := n.timed(), &e.downlink
 	if d.Plan != nil && (len(t.plans) == 0 || d.Plan.Version > t.plans[len(t.plans)-1].Version) {
-		t.plans = append(t.plans, d.Plan)
+		t.plans, t.overheard[d.Plan.Version] = append(t.plans, d.Plan), p.now
 		if p.followEntries(n, t); d.Plan.Version == n.store.Memory.Held {
 			p.checkAnswer(n, t, d.Plan.Version)
 		}
@@ -98,20 +98,17 @@ func (p *Partition) checkAnswer(n *node, t *timedRoom, held protocol.Version) {
 	}
 }
 
-// storeLanded logs a plan as stored when its entry landed, if one did.
+// storeLanded logs a plan as stored when its entry landed, if one did. The judge dates its sending by when it was overheard, which can be a little later.
 func (p *Partition) storeLanded(n *node, t *timedRoom, v protocol.Version) {
-	if at := t.landed[v]; at != 0 && v > t.stored {
+	if t.landed[v] != 0 && t.overheard[v] != 0 && v > t.stored {
 		t.stored = v
-		p.log(judge.Entry{At: at, Kind: judge.Stored, Device: n.store.name, Version: v})
+		p.log(judge.Entry{At: max(t.landed[v], t.overheard[v]), Kind: judge.Stored, Device: n.store.name, Version: v})
 	}
 }
 
 // followEntries finds the newest plan that the thermostat follows. While it has an older hold too, its room is held until the later end, so it follows no new one yet.
 func (p *Partition) followEntries(n *node, t *timedRoom) {
 	for _, e := range t.entries {
-		if t.landed == nil {
-			t.landed = map[protocol.Version]protocol.Instant{}
-		}
 		t.landed[e.Version] = cmp.Or(t.landed[e.Version], p.now)
 		if !slices.ContainsFunc(t.entries, func(other device.Entry) bool { return !other.Keeps(e.Hold, p.now.Minute()) }) {
 			p.storeLanded(n, t, e.Version)

@@ -37,10 +37,10 @@ type timedRoom struct {
 	queuedAt protocol.Instant
 	// toldSetpoint is the resident's, as its cloud last heard.
 	toldSetpoint protocol.CentiC
-	// If a real bridge speaks for it, plans are those sent, and landed has when each entry came. Disowned says that the bridge has given a false answer.
-	landed   map[protocol.Version]protocol.Instant
-	plans    []*protocol.Plan
-	disowned bool
+	// If a real bridge speaks for it, plans are those sent, overheard has when, and landed when each entry came. Disowned says that the bridge has given a false answer.
+	overheard, landed map[protocol.Version]protocol.Instant
+	plans             []*protocol.Plan
+	disowned          bool
 	// overrodeAt is when its resident ended the hold, until a reading has told of that.
 	overrodeAt protocol.Instant
 
@@ -74,6 +74,9 @@ func (p *Partition) bootTimed(n *node, boot *device.Boot) (err error) {
 	if r.timed == nil {
 		s := p.world.deviceChance(n.id).Named("cloud")
 		r.timed = &timedRoom{readAt: p.now.Add(tick * protocol.Millis(s.Below(int(readingEvery/tick)))), unsent: 1 + s.Below(readingsAtOnce), chance: s}
+		if p.bridged(n) {
+			r.timed.overheard, r.timed.landed = map[protocol.Version]protocol.Instant{}, map[protocol.Version]protocol.Instant{}
+		}
 		wait := s.Named("wait")
 		r.timed.notice = protocol.Minute(p.world.Devices.WriteWaitMin.Draw(&wait))
 	} else {
