@@ -81,7 +81,7 @@ It admitted 0.96 kW a home, gave 1.14, broke no promise and failed no guard. The
 
 One run then showed 50 overbooked minutes. The judge had been given each acknowledgement at the world's next tick, after a booking that it had allowed. With three more minutes of that delay, two runs showed 415 and 970. With each dated as it was sent, two such runs and six plain ones showed none.
 Two later runs failed for other faults of the rig, by my reading of their logs. A plan counted as stored once its entry landed, though the cloud then went down with the older hold still there, and the bridge rightly declined it. And the connections on which the rig overhears plans dropped with their thermostats' links, so it missed some. With both mended, 16 runs to the end of the outage all passed, eight at a time on five cores.
-One whole run of four then had a plan stored just before the rig overheard it, which the judge takes as never sent. It is now dated by the later of the two.
+One whole run of four then had a plan stored just before the rig overheard it, which the judge takes as never sent. It is now dated by the later of the two. Since then, 3 whole runs and 15 short ones have passed.
 
 ## Speed
 
