@@ -7,7 +7,6 @@ import (
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
-// The aim of no overshoot is expected to fail: see journal/bugs/cuts_overshoot_their_asks.md.
 func TestAnAmendedEventDeliversEachStepThoughHomesHoldTheOldPlans(t *testing.T) {
 	t.Parallel()
 	result := requireAsRecorded(t, parse(t, `
@@ -19,7 +18,7 @@ timeline:
 - {at: d1 15:40, do: call_event, event: E1, start: d1 17:00, duration_min: 120, ask_kw_per_home: 1.5}
 - {at: d1 16:00, do: call_event, event: E2, replaces: E1, start: d1 18:00, duration_min: 120, ask_kw_per_home: 1.5}
 - {at: d1 17:00, do: call_event, event: E3, replaces: E2, start: d1 17:10, shape: [{for_min: 60, ask_kw_per_home: 0.5}, {for_min: 60, ask_kw_per_home: 0.8}]}
-`), append(guardsBut("overshoot"), guard("overshoot").stillOver(0.8))...)
+`), everyGuard...)
 	if e := result.Events; e[1].Admitted < 0.9*e[0].Admitted || e[2].Status != "admitted" || *e[2].Firm < 0.9*e[2].Admitted {
 		t.Errorf("%s\n%s", asJSON(result), strings.Join(result.Findings, "\n"))
 	}
