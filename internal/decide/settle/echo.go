@@ -29,7 +29,10 @@ func (e *entry) followEchoes(r *row, a *account, sample *forecast.Sample) {
 	if !r.shared && sample.Shared && sample.Echoes == 1 && r.perNeed*sample.Need*sample.Scale > 0 && !r.freed {
 		r.baseline, r.need = r.perNeed*sample.Need*sample.Scale, sample.Need
 	}
-	if r.shared = r.shared || sample.Shared || sample.Echoes > 1; r.shared && r.need > 0 && sample.Need > 0 {
+	// Rooms learn nothing under plans. The first lessons after a long recovery are noisier than what they would replace.
+	const followsFor = 6 * 60 // minutes
+	settled := r.shared && r.echoes == sample.Echoes && e.at.Minute() > a.End+followsFor
+	if r.shared = r.shared || sample.Shared || sample.Echoes > 1; r.shared && !settled && r.need > 0 && sample.Need > 0 {
 		r.baseline *= sample.Need / r.need
 	}
 	if r.echoes = sample.Echoes; r.shared || e.at < a.End.Start() {
