@@ -125,6 +125,21 @@ func TestAnAccountIsSavedOnlyWhenItIsInOrder(t *testing.T) {
 	}
 }
 
+func TestASecondBridgeIsToldOfTheFirst(t *testing.T) {
+	node := alone{Dir: nodeDir(t, identity.Gateway), Relay: "127.0.0.1:1"}
+	settings := bridge.Settings{Driver: "ecobee", URL: "http://127.0.0.1:1", RequestsPerMin: 60, Thermostats: []bridge.Thermostat{{Device: "d1", ID: "101", Password: "-"}}}
+	must(0, must(bridge.FolderOf(node.Dir, "a")).Save(settings, cloud.NewEcobee(1, time.UTC).Secret()))
+	first := must(node.open())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	second := exec.CommandContext(ctx, must(os.Executable()))
+	second.Env = append(os.Environ(), asBridge+"="+string(must(json.Marshal(node))))
+	if out, _ := second.CombinedOutput(); !strings.Contains(string(out), "another bridge is running") || strings.Contains(string(out), "deleted") {
+		t.Errorf("it said: %s", out)
+	}
+	cancel()
+	must(0, first.Run(ctx))
+}
+
 // dispatcher signs in any device by its number, tells the time, and offers each a plan until it holds that.
 type dispatcher struct {
 	hub   *relay.Hub

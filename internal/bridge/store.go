@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,8 +23,10 @@ type store struct {
 func openStore(dir string, log *slog.Logger) (*store, error) {
 	// Older formats take damage in the middle of the write-ahead log for its end.
 	db, err := pebble.Open(dir, &pebble.Options{Logger: storeLog{log}, FormatMajorVersion: pebble.FormatTableFormatV6})
-	if err != nil {
-		return nil, fmt.Errorf("opening %s: %w; if no other bridge runs from it, it is damaged, and may be deleted", dir, err)
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil, fmt.Errorf("another bridge is running from %s", dir)
+	} else if err != nil {
+		return nil, fmt.Errorf("opening %s: %w; if it is damaged, it may be deleted", dir, err)
 	}
 	return &store{db, db.NewBatch()}, nil
 }

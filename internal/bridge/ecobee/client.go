@@ -143,6 +143,7 @@ func (c *client) call(ctx context.Context, method, path string, body any, into i
 	if text, err = io.ReadAll(io.LimitReader(response.Body, longestAnswer)); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	text = bytes.ReplaceAll(text, []byte(token), []byte("[token]")) // the cloud's words are logged, and might repeat it
 	err = failureOf(path, response, json.Unmarshal(text, into), into.common())
 	if f, failed := errors.AsType[*driver.Failure](err); failed && f.Fault == protocol.FaultCloudLogin {
 		c.forget(token)

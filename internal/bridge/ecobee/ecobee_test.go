@@ -3,6 +3,8 @@ package ecobee_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -215,5 +217,21 @@ func TestTokensAreKeptAndNeverShown(t *testing.T) {
 	r.look()
 	if _, err := ecobee.ParseSecret(bytes.TrimSuffix(r.cloud.Secret(), []byte("}"))); err == nil || strings.Contains(err.Error(), "stand-in") {
 		t.Errorf("a secret that is cut short gave %v", err)
+	}
+}
+
+func TestATokenThatTheCloudRepeatsIsNotShown(t *testing.T) {
+	r := newRig(t, evening, cloud.Thermostat{})
+	echo := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/token" {
+			r.cloud.ServeHTTP(w, request)
+			return
+		}
+		fmt.Fprintf(w, `{"status": {"code": 14, "message": "%s has expired"}}`, request.Header.Get("Authorization"))
+	}))
+	defer echo.Close()
+	r.config.URL = echo.URL
+	if _, err := ecobee.Open(r.config).Survey(t.Context()); err == nil || !strings.Contains(err.Error(), "has expired") || strings.Contains(err.Error(), "stand-in") {
+		t.Error(err)
 	}
 }
