@@ -146,6 +146,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Under a boost, a minimum run could heat a house over 1.5 °C above its setpoint](boosted_run_passes_ceiling.md)
 - [Heaters whose breakers had been off for hours were credited](breaker_off_heaters_credited.md)
 - [A Mosquitto bridge could never log in](bridge_is_refused_in_wrong_form.md)
+- [The bridge logged a token that the cloud repeated](bridge_logs_a_repeated_token.md)
 - [A deep cut of one hour on a level load ended in a peak](brief_cut_frees_batteries_into_peak.md)
 - [Bright days in a history were taken for events](bright_days_taken_for_events.md)
 - [Part of an export passed for the whole over HTTP/1.0](broken_export_looks_whole_over_http10.md)
@@ -1024,6 +1025,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A series that was scaled down could not be confirmed in the console](scaled_down_series_cannot_be_confirmed.md)
 - [A schedule is only half resumed](schedule_half_resumed.md)
 - [After a power cut, a transformer's new schedules were refused again and again](schedules_refused_together.md)
+- [A season's list gave viewers the holdout](season_list_names_the_holdout.md)
 - [A second cancel took silent homes off the first one's count](second_cancel_hides_first.md)
 - [The second of two cancels in a freeze was ignored](second_cancel_ignored.md)
 - [The pickup after a second power cut was forecast far too high](second_cut_pickup_counted_twice.md)

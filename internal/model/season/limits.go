@@ -76,6 +76,11 @@ func (u *Use) Add(event protocol.EventID, cut grid.Span, longAgo protocol.Minute
 	u.parts = append(u.parts, added)
 }
 
+// Forget takes out some events, which must not be long past.
+func (u *Use) Forget(events []protocol.EventID) {
+	u.parts = slices.DeleteFunc(u.parts, func(p part) bool { return slices.Contains(events, p.event) })
+}
+
 // Has reports whether an event is counted already.
 func (u *Use) Has(event protocol.EventID) bool {
 	return event != 0 && slices.ContainsFunc(u.parts, func(p part) bool { return p.event == event })

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -20,8 +21,9 @@ type Programmes interface {
 	RemoveProgramme(ctx context.Context, by, name string) error
 	SeasonReport(ctx context.Context, programme string, period schema.Period) (schema.SeasonReport, error)
 	// SeasonUse sums up HomeUses, and lists so many of them.
-	SeasonUse(ctx context.Context, programme string, limit int) (schema.SeasonUse, error)
-	HomeUses(ctx context.Context, programme string, yield func(schema.HomeUse) error) (schema.Programme, error)
+	SeasonUse(ctx context.Context, programme string, without []protocol.EventID, limit int) (schema.SeasonUse, error)
+	// HomeUses counts every home's events, but for some.
+	HomeUses(ctx context.Context, programme string, without []protocol.EventID, yield func(schema.HomeUse) error) (schema.Programme, error)
 	// DraftLines gives what each account has earned in any period, as things stand.
 	DraftLines(ctx context.Context, programme string, period schema.Period, yield func(schema.StatementLine) error) error
 	// IssueStatement fixes those lines for good. A dry run gives only the totals.
@@ -113,15 +115,8 @@ func (s *service) routeProgrammes() {
 			}
 			return err
 		})
-	answer(s, classed(scan, operation("GET /v1/programmes/{programme}/use", schema.RoleViewer, "season-use", "Set homes' events and hours against a season's limits")),
-		func(ctx context.Context, in *useInput) (schema.SeasonUse, error) {
-			return s.backend.SeasonUse(ctx, in.Programme, in.Limit)
-		})
-	export(s, operation("GET /v1/programmes/{programme}/homes", schema.RoleViewer, "season-homes", "Export every home's events and hours"), useSheet,
-		func(ctx context.Context, in *useExport, yield func(schema.HomeUse) error) error {
-			_, err := s.backend.HomeUses(ctx, in.Programme, yield)
-			return err
-		})
+	answer(s, classed(scan, operation("GET /v1/programmes/{programme}/use", schema.RoleViewer, "season-use", "Set homes' events and hours against a season's limits")), s.seasonUse)
+	export(s, operation("GET /v1/programmes/{programme}/homes", schema.RoleViewer, "season-homes", "Export every home's events and hours"), useSheet, s.homeUses)
 	export(s, operation("GET /v1/programmes/{programme}/accounts", schema.RoleViewer, "draft-statement", "Export what each account has earned in any period"), statementSheet,
 		func(ctx context.Context, in *periodExport, yield func(schema.StatementLine) error) error {
 			if err := checkPeriod(in.From, in.Until); err != nil {

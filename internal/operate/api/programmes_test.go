@@ -3,16 +3,17 @@ package api_test
 import (
 	"context"
 
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
 func (b *slowReads) Programmes(context.Context) ([]schema.Programme, error) { return nil, b.work() }
 func (b *slowReads) Statements(context.Context) ([]schema.Statement, error) { return nil, b.work() }
-func (b *slowReads) SeasonUse(context.Context, string, int) (none schema.SeasonUse, _ error) {
+func (b *slowReads) SeasonUse(context.Context, string, []protocol.EventID, int) (none schema.SeasonUse, _ error) {
 	return none, b.work()
 }
 
-func (b *slowReads) HomeUses(context.Context, string, func(schema.HomeUse) error) (none schema.Programme, _ error) {
+func (b *slowReads) HomeUses(context.Context, string, []protocol.EventID, func(schema.HomeUse) error) (none schema.Programme, _ error) {
 	return none, b.work()
 }
 

@@ -33,6 +33,24 @@ func (s *service) settlement(ctx context.Context, in *settlementInput, yield fun
 	})
 }
 
+// A season's lists have every home, so they keep their names and leave those events uncounted.
+
+func (s *service) seasonUse(ctx context.Context, in *useInput) (schema.SeasonUse, error) {
+	events, err := s.withheld(ctx)
+	if err != nil {
+		return schema.SeasonUse{}, err
+	}
+	return s.backend.SeasonUse(ctx, in.Programme, events, in.Limit)
+}
+
+func (s *service) homeUses(ctx context.Context, in *useExport, yield func(schema.HomeUse) error) error {
+	events, err := s.withheld(ctx)
+	if err == nil {
+		_, err = s.backend.HomeUses(ctx, in.Programme, events, yield)
+	}
+	return err
+}
+
 // readRecord is selectRecord, with the names that the caller may have. One home's record is no list, and an override is its resident's doing.
 func (s *service) readRecord(ctx context.Context, read recordReader, query schema.RecordQuery, yield func(schema.Entry) error) error {
 	events, err := s.withheld(ctx)

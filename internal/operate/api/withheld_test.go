@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"context"
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,6 +28,37 @@ func TestViewersGetNoListOfTheHomesThatACutWithAHoldoutHolds(t *testing.T) {
 			for _, role := range []schema.Role{schema.RoleViewer, schema.RoleBilling, schema.RoleOperator} {
 				secret := list && r.holdingOut[0] == 1 && role != schema.RoleOperator
 				if _, got := r.send("GET /v1/"+path, role, ""); strings.Contains(got, "held-") == secret || strings.Contains(got, "message") {
+					t.Errorf("while %v hold out, %s gets for %s:\n%s", r.holdingOut, role, path, got)
+				}
+			}
+		}
+	}
+}
+
+// HomeUses has one home, whose only event is the first.
+func (b *backend) HomeUses(_ context.Context, _ string, without []protocol.EventID, yield func(schema.HomeUse) error) (none schema.Programme, _ error) {
+	use := schema.HomeUse{Home: "held-home", Events: 1}
+	if slices.Contains(without, 1) {
+		use.Events = 0
+	}
+	return none, yield(use)
+}
+
+func (b *backend) SeasonUse(ctx context.Context, name string, without []protocol.EventID, _ int) (sum schema.SeasonUse, err error) {
+	_, err = b.HomeUses(ctx, name, without, func(use schema.HomeUse) error {
+		sum.List = append(sum.List, use)
+		return nil
+	})
+	return sum, err
+}
+
+func TestViewersListsOfASeasonDoNotCountACutWithAHoldout(t *testing.T) {
+	r := newRig(t)
+	for _, r.holdingOut = range [][]protocol.EventID{{1}, {2}} {
+		for _, path := range []string{"use", "homes"} {
+			for _, role := range []schema.Role{schema.RoleViewer, schema.RoleBilling, schema.RoleOperator} {
+				secret := r.holdingOut[0] == 1 && role != schema.RoleOperator
+				if _, got := r.send("GET /v1/programmes/winter/"+path, role, ""); strings.Contains(got, `"events":1`) == secret || !strings.Contains(got, "held-home") {
 					t.Errorf("while %v hold out, %s gets for %s:\n%s", r.holdingOut, role, path, got)
 				}
 			}

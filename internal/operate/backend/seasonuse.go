@@ -28,7 +28,7 @@ func useOf(use *season.Use, span grid.Span, now protocol.Minute, excluded bool) 
 }
 
 // HomeUses implements api.Programmes. It reads this server's replicas.
-func (b *Backend) HomeUses(ctx context.Context, name string, yield func(schema.HomeUse) error) (schema.Programme, error) {
+func (b *Backend) HomeUses(ctx context.Context, name string, without []protocol.EventID, yield func(schema.HomeUse) error) (schema.Programme, error) {
 	var programme control.Programme
 	var terms schema.Programme
 	shards, err := read(ctx, b, func(s *control.State) (_ []grid.Shard, err error) {
@@ -48,7 +48,9 @@ func (b *Backend) HomeUses(ctx context.Context, name string, yield func(schema.H
 				more = first+homesAtALook < len(s.Homes)
 				for i := first; i < min(first+homesAtALook, len(s.Homes)); i++ {
 					if home := &s.Homes[i]; home.Standing == shard.Enrolled {
-						use := useOf(s.Served(home, now), programme.Season(), now, home.Medical)
+						served := s.Served(home, now)
+						served.Forget(without)
+						use := useOf(served, programme.Season(), now, home.Medical)
 						use.Home, use.Feeder = home.ID, s.Transformers[home.Behind()].Feeder
 						uses = append(uses, withRoom(use, &terms))
 					}
@@ -71,7 +73,7 @@ func withRoom(use schema.HomeUse, terms *schema.Programme) schema.HomeUse {
 }
 
 // SeasonUse implements api.Programmes.
-func (b *Backend) SeasonUse(ctx context.Context, name string, limit int) (sum schema.SeasonUse, err error) {
+func (b *Backend) SeasonUse(ctx context.Context, name string, without []protocol.EventID, limit int) (sum schema.SeasonUse, err error) {
 	sum.AsOf, sum.List = b.Now(), []schema.HomeUse{}
 	trim := func() {
 		slices.SortFunc(sum.List, func(x, y schema.HomeUse) int {
@@ -80,7 +82,7 @@ func (b *Backend) SeasonUse(ctx context.Context, name string, limit int) (sum sc
 		sum.List = sum.List[:min(len(sum.List), limit)]
 	}
 	var hours float64
-	sum.Programme, err = b.HomeUses(ctx, name, func(use schema.HomeUse) error {
+	sum.Programme, err = b.HomeUses(ctx, name, without, func(use schema.HomeUse) error {
 		// Four fifths are used once what is left is a quarter of that.
 		switch events, left := use.EventsLeft, use.HoursLeft; {
 		case events != nil && *events == 0, left != nil && *left < 1 && use.Hours > 0:

@@ -86,6 +86,11 @@ func checkHoldoutIsSecret(t *testing.T, b *backend.Backend) {
 	if home, ids := must[schema.Home](t)(b.Home(t.Context(), drawn[0])), must[[]protocol.EventID](t)(b.HoldingOut(t.Context())); len(home.InHoldoutOf) > 0 || len(ids) != 1 {
 		t.Errorf("in the cut, a home is said to be in the holdouts of %v, and the lists of %v are withheld", home.InHoldoutOf, ids)
 	}
+	for _, without := range [][]protocol.EventID{nil, {1}} {
+		if use := must[schema.SeasonUse](t)(b.SeasonUse(t.Context(), "winter", without, 1)); use.List[0].Events != 1-len(without) {
+			t.Errorf("without the events %v, the home that has served most is %+v", without, use.List[0])
+		}
+	}
 	if err := b.Evidence(t.Context(), 1, func(schema.Evidence) error { return nil }); schema.CodeOf(err) != schema.Conflict {
 		t.Errorf("in the cut, the evidence is answered with %v", err)
 	}
