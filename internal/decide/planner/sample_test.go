@@ -99,7 +99,7 @@ func testSizedOnce(t *testing.T, length protocol.Minute) (kept, searched float32
 	}
 	searched, search := second(nil)
 	kept, keeping := second(offer.Deepest())
-	if 6*keeping.Steps > 5*search.Steps {
+	if kept < 0.94*searched || kept > 1.06*searched || 6*keeping.Steps > 5*search.Steps {
 		t.Errorf("the second round keeps a depth of %.0f kW after %+v, and finds %.0f after %+v", kept, keeping, searched, search)
 	}
 

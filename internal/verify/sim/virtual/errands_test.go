@@ -12,8 +12,7 @@ import (
 // At full size, each simulation of the whole fleet adds 0.4 s to a call.
 func TestAColdNightsCallTakesFewSimulations(t *testing.T) {
 	t.Parallel()
-	const nextRound, checks = 8, 2 // the check after bookings simulates each wave
-	for ask, most := range map[string]int64{"0.3": 20, "0.7": 16, "1.5": 10} {
+	for ask, most := range map[string]struct{ answer, withNextRound int64 }{"0.3": {20, 28}, "0.7": {16, 24}, "1.5": {10, 20}} {
 		s, err := scenario.Parse([]byte(`
 extends: deep-cold.yaml
 run: {start: d1 16:45, end: d1 16:49}
@@ -35,7 +34,7 @@ timeline:
 		devices := int64(len(w.Fleet(w.TransformersIn(nil)).Devices))
 		answer, withNextRound := calling.Load()/devices, all.Load()/devices
 		t.Logf("asked for %s: %d simulations, and %d with the next round", ask, answer, withNextRound)
-		if answer == 0 || answer > most || withNextRound > most+nextRound+checks || result.Events[0].Admitted < 0.29 {
+		if answer == 0 || answer > most.answer || withNextRound > most.withNextRound || result.Events[0].Admitted < 0.29 {
 			t.Errorf("asked for %s kW a home, it admitted %.2f after %d simulations, and took %d with its next round", ask, result.Events[0].Admitted, answer, withNextRound)
 		}
 	}
