@@ -125,7 +125,10 @@ No old guard's limit or arithmetic moved. The world of devices with firmware is 
 | Check | What it lost |
 |---|---|
 | The records of named scenarios | Two guards that passed were recorded as failing: `burlington-notice`, `debt`, from 0.92 to 1.05 of its limit, and `cold-week`, `reported`, from 0.78 to 1.20. `two-peaks` went from 1.38 to 1.71 on `delivered`, and `two-peaks-one-feeder` from 2.28 to 2.60 on `feeder_rebound` |
-| `booked_peak`, which is new | At first any finding failed a recorded test. It is now a figure that stops at 2, with a luck of 0.4. So a record of 0 allows 1.2: a peak of 106% on every deal, or one of any height on two deals of four. A record over 1 allows more than 2, so that scenario can never fail it, and is never asked to leave the list of known failures. The guard also takes the planner's word. The planner's end and the judge's have tests, but the way between them, through the owner and the log, has none. Nor has the alarm `new_peak` |
+| `booked_peak`, which is new | At first any finding failed a recorded test. It is now a figure that stops at 2, with a luck of 0.4. So a record of 0 allows 1.2: a peak of 106% on every deal, or one of any height on two deals of four. A record over 1 allows more than 2, so that scenario can never fail it, and is never asked to leave the list of known failures. The guard also takes the planner's word. The way from there to the judge is tried only by an open bug's test, and the alarm `new_peak` by none |
+| The judging of a real bridge, which is new | A plan now counts as stored only once its hold stands alone, and the caps of the plan before it apply until then. A thermostat that shows no hold is taken to have followed one that landed earlier. The acknowledgement of a plan that was not overheard is checked only if it later is. No false answer was planted to try them |
+| `TestALargeEventIsSizedOnceForItsOfferAndTheRoundsAfterIt`, which is new | Its one cut is 5.4% out, where 3% was allowed. The 3% now applies to the sum of three cuts, which left each with no bound. Each is now held to 6% |
+| `TestAColdNightsCallTakesFewSimulations` | The deepest ask may take 20 simulations with its next round, for 18, since the check after bookings adds two. It takes 19. The two other asks had been loosened too, and have their old bounds again |
 | `TestACutThatCannotKeepItsMarginStillKeepsItsPromise`, which is new | It wanted 96% of a promise of 1.08 times the expected cut. It now wants 90% of 1.05 times, and gets 94%. The first form gets 92%, and fails. Without its fix it gets 29%, so it still catches that |
 | Drawn nights with new targets | A freeze now comes at least 45 minutes after the last of them, as after any booking. No night tries a target in a freeze, and seeds with both play differently |
 | A live run's exports | One that breaks off is asked for up to ten times. So a live run no longer fails when a busy server cuts its answers short, and does not count how often |
@@ -134,6 +137,7 @@ No old guard's limit or arithmetic moved. The world of devices with firmware is 
 
 | Check | What it had lost | Now |
 |---|---|---|
+| `TestNoFullBatteryPutsOffTheEndOfAShortenedEvent` | Its seed 103 ends 30 minutes from the time shown, with the old bug or without, so that is not this bug. Only one of its three seeds still showed the bug | Two seeds that end over nine hours out with the bug replace 103, at the same 15 minutes. They may drift in turn, so a test of the rule itself, which no luck moves, stands beside it. The reviewer wrote both |
 | The three tests of `device.Timed` | They were deleted for the bridge's seeded test, which is stronger in most ways. It caught a write that begins too late, an answer that denies a stored hold, and an acknowledgement before the hold is seen. It missed an open write that is not saved, and caps with no hold that are acknowledged | Two small tests catch those |
 | `TestASectionIsSampledBesideAHoldoutOfTransformers` | Its 2% had moved from one offer to the sum of six | It holds for each of the six. The worst is 1.1% out |
 
@@ -147,6 +151,8 @@ No old guard's limit or arithmetic moved. The world of devices with firmware is 
 | `six-million` | It has eight workers, which make its work easier. It also has two minutes less notice, goes on for half an hour of the cut, and loses its site for 38 minutes for 4 |
 | A recovery with time to spare | It follows the new rule, and bounds the load where it bounded the ceiling. All the room is now required at a debt of 0.24, for 0.2 |
 | A brief cut on a level load | The expected failure became an ordinary test, at the very limit that it named |
+| An amended event's overshoot | The expected failure is now held to its guard |
+| A worker's strength | Its tests wait longer, as its memory is longer. Their bounds are the same |
 | An hour on a cold morning | One refusal in 32 was allowed for a while. None is again |
 | The estimate's page | Its second transformer is twice as large, since the first no longer headed the list of strained ones. No claim was dropped |
 | The judge's `FirmByFeeder`, and backups in `sim/cluster` | Each passes over what made it panic: a feeder with no minute to judge, and a device that has moved to the other shard |
@@ -156,4 +162,4 @@ No old guard's limit or arithmetic moved. The world of devices with firmware is 
 
 Twenty new tests of fixes were run on 53d0816d, in the simulator, forecast, settlement, auction, ledger, shard and replication. Nineteen fail there. The other, of a battery that rests at its usual charge, guards against a later fault, and fails when that is put back. None that was read asserts nothing.
 
-`TestDrawnFleetsGiveWithinFifteenPercentOfTheirEstimates` is skipped unless it is given `-fleets`, so it guards nothing by itself. `TestBaseboardsBehindHubsStillDipFarBelowTheirPromise` and `TestRelaysThatOverstateByATenthStillGiveLessThanIsReported` expect open bugs, and have no bound on how much worse those may get.
+`TestDrawnFleetsGiveWithinFifteenPercentOfTheirEstimates` is skipped unless it is given `-fleets`, so it guards nothing by itself. `TestBaseboardsBehindHubsStillDipFarBelowTheirPromise`, `TestPlansMadeInPreheatingStillEndInABookedPeak` and `TestRelaysThatOverstateByATenthStillGiveLessThanIsReported` expect open bugs, and have no bound on how much worse those may get.

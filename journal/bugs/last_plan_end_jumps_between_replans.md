@@ -8,4 +8,4 @@
   The first guess was `overdue`, which doubles a street's hold while a battery is not full. Without the doubling, the figures below stay the same.
 - **Fix:** One rule, `canUseTurn`, decides both. Of 200 shortenings made a minute after their previews (45 homes, 40 seeds), 34 had ended over an hour from the time shown, and the worst 349 minutes. Now 11 do, and the worst is 93. The last plan ends 22 minutes sooner on average.
   The console test then passed 60 runs of 60. Tanks and cars keep their own rule: with this one, a night cut of theirs was over the limit for 116% of the twins' time, against 113% (one seed).
-- **Test:** `TestNoFullBatteryPutsOffTheEndOfAShortenedEvent` in internal/verify/sim/virtual, and `TestAShorteningInAFreezeSaysWhenPlansEnd` in internal/operate/console
+- **Test:** `TestABatteryEitherBidsForATurnOrLeaves` in internal/decide/planner/allocate, `TestNoFullBatteryPutsOffTheEndOfAShortenedEvent` in internal/verify/sim/virtual, and `TestAShorteningInAFreezeSaysWhenPlansEnd` in internal/operate/console

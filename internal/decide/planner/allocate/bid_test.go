@@ -15,3 +15,17 @@ func TestAnEmptyBatteryYieldsToColdHomesAheadOfACut(t *testing.T) {
 		t.Errorf("it claims %.1f, and a home that is half a degree cool %.1f", claim, recovered)
 	}
 }
+
+// One that did neither would be held, full, until its plan's deadline.
+func TestABatteryEitherBidsForATurnOrLeaves(t *testing.T) {
+	const hours = 0.25
+	for lackWh := float32(0); lackWh < 200; lackWh += 7 {
+		for doubtWh := float32(0); doubtWh < 200; doubtWh += 7 {
+			u := Unit{Store: resource.Store{Full: 3, Least: 3, Mass: 1, State: resource.State{Lack: lackWh / 1000}}}
+			u.Unsure = doubtWh / 1000
+			if bids := u.canUseTurn(u.Lack/hours, hours); bids == u.done(1, hours, false, false) {
+				t.Fatalf("with %g Wh lacking and %g in doubt, it both bids and leaves, or does neither: %t", lackWh, doubtWh, bids)
+			}
+		}
+	}
+}

@@ -83,11 +83,11 @@ func TestAShorteningEndsPlansWhenItsPreviewSays(t *testing.T) {
 	}
 }
 
-// In each, one of the two rounds leaves a battery with too little in doubt for another turn.
+// In most of these, one of the two rounds leaves a battery with too little in doubt for another turn. To hold it would move the end by nine hours.
 func TestNoFullBatteryPutsOffTheEndOfAShortenedEvent(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
-	for seed, previewAt := range map[int]protocol.Minute{103: 10, 122: 9, 133: 12} {
+	for seed, previewAt := range map[int]protocol.Minute{105: 9, 108: 9, 122: 9, 133: 12} {
 		if slip := lastPlanSlip(t, seed, previewAt); slip > 15*time.Minute {
 			t.Errorf("seed %d: the last plan ends %v from the time shown", seed, slip)
 		}
