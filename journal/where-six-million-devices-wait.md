@@ -66,10 +66,103 @@ Times are seconds from the order, the call, the loss or the start of the cut, ov
 5. **Every device's former plan stayed in memory,** behind the first element of a list that had been resliced.
 6. Servers were never the limit of the call, but used 3 to 6 cores throughout. A quarter of that was compaction.
 
+## What was changed
+
+| Change | Its own gain |
+|---|---|
+| Workers get devices by their cores, less stolen time | In the second run a worker with half its time stolen had 6 shards, and ended with the others at 24 s. With 16 it would have taken about 64 |
+| And less by what their planning has cost, against the median | The second run's last worker was twice as slow with nothing stolen. In the third such a worker had 9 shards, and ended at 31 s |
+| Both are judged over a longer past | Not run at size. Replayed on the traces, moves fell from 173 to 62 and from 107 to 22. The slowest worker's share was 6% more and 4% less |
+| Takeovers go ahead of planning, on every core | 90% of a lost site's shards had owners after 15 s, from 28, and the last after 17, from 43 |
+| A worker with many devices may stand still for 4 s | No lease was lost as the cut began, where 26 had been |
+| Servers count only while they are up, and only once they have read the control state | Not timed alone |
+| An acknowledged plan lets go of the one before | Plans in a server's heap: 2.0 GB, from 3.2 |
+| A shard's copy may be over 256 MB | It could not go to a worker at all |
+| A worker that hands a shard back has not failed | About 40 shards fell to overloaded servers in the second run, and none in the third |
+| Probes that a partition swallowed are not a lossy spell | Shards can be moved just after a partition. That was refused with 409 |
+
+Tried and dropped:
+
+- **Collecting garbage sooner** kept a server 2.4 to 4 GiB smaller, and cost it a core just when it had none to spare. The second run has this; the third does not.
+- **Followers putting off a call's entries until its decision** helps where servers plan. Where workers do, servers are idle until then, and the backlog came on top of the plans' answers: in the second run leases went unconfirmed for 5 s. It now applies only to shards on servers.
+- **Moving shards during a call,** to end the tail. A new owner has no fresh reports, so it would offer less.
+- **A probe of a machine's speed** did not predict which worker would be slow. Only its planning does.
+- **Keeping plans through a takeover** needed no change. A new owner already keeps those that it cannot much better. It sends 1.2 plans a device two minutes after a call, and 0.45 later.
+
 ## The second run
 
-**Question.** With those mended, and the planner's own gains: where does the time go now, and is the cut delivered and reported through half an hour with the site lost?
+**Question.** With the first of those, and the planner's own gains: where does the time go now, and is the cut delivered and reported through half an hour with the site lost?
+
+At d6dd1b15, on the same sizes of machine. The site was killed three minutes after the call and stayed lost. The cut began seven minutes later, and ran for 31.
+
+| Phase | Limit | Half | 90% | Last | Workers | Servers | What the jobs waited for, and why the last were last |
+|---|---|---|---|---|---|---|---|
+| Import of the fleet | 16 | 196 | 196 | 196 | 2, 4, 6, 88 | 15, 8, 7, 69 | As before |
+| Import of history | 6 | 233 | 248 | 266 | 6, 7, 10, 77 | 13, 14, 10, 63 | As before |
+| Protection planned | 5.5 | 40 | 46 | 47 | 44, 21, 20, 15 | 39, 21, 12, 26 | 20 s of listening, then 84% for a processor. A fifth of the workers' time was stolen |
+| Offer | 5.5 | 24 | 30 | 43 | 60, 12, 12, 16 | 20, 15, 16, 47 | 87% for a processor. **One worker was twice as slow, with nothing stolen.** Shared perfectly it would have taken 27 |
+| Booking | 5.7 | 25 | 39 | 45 | 45, 10, 13, 32 | 18, 13, 13, 55 | The offers |
+| **The answer** | **5.7** | | | **49** | | | Decided at 46; the rest is until every shard has the order |
+| First plans sent | 6.5 | 47 | 48 | 49 | 39, 19, 10, 31 | 26, 13, 9, 51 | The decision |
+| Nine in ten answered | 19 | 63 | 68 | 82 | 53, 22, 14, 11 | 41, 17, 13, 29 | Homes' links |
+| Joiners | 20 | 70 | 81 | 96 | 49, 20, 14, 18 | 49, 17, 13, 20 | 55% for a processor; the slow worker. Now 127 shards have some |
+| Second round | 41 | 104 | 133 | 216 | 47, 18, 13, 23 | 56, 15, 9, 19 | 72% for a processor, behind 1,580 core-seconds. The last shard had fallen to a server |
+| Site lost: 46 shards copied | 2.5 | 6.7 | 10 | 13 | 43, 17, 11, 29 | 51, 27, 4, 17 | Finding the dead, then 67% for the copies |
+| Their owners started | 4 | 7.8 | 15 | 17 | 36, 16, 9, 39 | 51, 25, 6, 17 | The copies. Gateways' machines had 1% idle, from 2,400,000 devices logging in again |
+| Cut: the first balance | 1 | 24 | 25 | 27 | 82, 11, 4, 4 | 50, 17, 5, 26 | Owners were first asked at about 23 s |
+| A report in the cut | 0.3 | 1.1 | 6.9 | 9.3 | 56, 18, 7, 20 | | The slow worker, where it queued behind the live feed |
+
+| Single requests, as owners saw them, s | Typical | Slowest 1% |
+|---|---|---|
+| A booking's commit | 0.15 | 3.5 |
+| A shard's part of the live feed, in the cut | 1.2 | 3, at which it is given up |
+| Its alarms | 0.5 | 7.9 |
+| Its balance against the promise | 0.5 | 7.7 |
+
+VERDICT
+
+In the cut the five workers were 34% idle, but views may take only half of a node's cores, and the live feed's drafts kept those busy. So `status`, which waits 2 s, lacked its load figures.
 
 ## The third run
 
-**Question.** The second run's call showed three more faults, which are mended below. Are they gone? And what do a preview, an emergency cut and a call with a worker killed take at this size?
+**Question.** Are the second run's faults gone? And what do a preview, an emergency cut and a call with a worker killed take at this size?
+
+At 5e377bc9 with all but the third of the changes above, on fresh machines, which planned a quarter more slowly. It lasted eleven minutes. 48 of the 400 parts were judged, and had no violation.
+
+| Drill | Seconds | Why |
+|---|---|---|
+| A call: offers at half, 90% and last | 32, 40, 43 | 1,990 core-seconds. Workers had 9 to 22 shards, and ended after 24 to 43 s. Shared perfectly it would have taken 35 |
+| Decided; answered | 44; **79** | A caller waits until every shard has the order. One server stood still for 2 s as it applied that to all 128, and its groups' commits then took up to 26 s |
+| Armed, p99 | 86 | Of the plans sent in the 150 s before the cancel |
+| `preview --estimate` | 17 | 390 core-seconds. It said 2.24 kW a home with one shard missing, and the call was admitted 2.25 |
+| Another, overtaken by the call and its cancel | Given up after 330 | Previews wait behind all else, and begin again when their shard moves |
+| A call 3.5 minutes after cancelling the first | **Refused** | [The cancel still had every processor](bugs/call_after_large_cancel_is_refused.md) |
+| A worker killed in that call, until its 8 shards had owners | 8 | |
+| An emergency cut beside it | 7.4 | |
+| A site lost beside it, until its shards had owners | 12 for 32 of them; 39 for 25 | **The worker that had just restarted was empty, so it was given 25.** It had forgotten that its machine was slow |
+
+No lease lapsed for want of a leader's word. Shards moved about 15 times a minute while workers were busy, which is why strength is now judged over a longer past.
+
+## Against the targets
+
+| Seconds, unless named | Before workers | Target | Now | What binds |
+|---|---|---|---|---|
+| Call to answer | 81 | 20 | 49 and 79, missed | An offer costs 1,600 to 2,000 core-seconds of these machines' time, which is 25 to 31 s on 64 cores and five times the limit |
+| First plans armed, p99 | | 25 | FIRST | The answer, and 13 s of links |
+| All armed, p99 | 557 | 110 | ALL | |
+| First plans armed with a worker killed | | 35 | Not measured | That call was refused |
+| A preview within 3% | | 1 | 17, missed | It would have to cost 64 core-seconds, and costs 390 |
+| An emergency cut beside a call | | 3 | 7.4, missed | Not traced. Its worker was full of a cancel's waves |
+| A site lost, until every shard has an owner | 20, at half the size | 10 | 17 and 39, missed | 2 to 4 s of silence, then copies from three busy servers |
+| The most memory on a machine, GiB | 27 | 16 | 26 on a server and 18.5 on a worker, missed | A server's live heap is 12.6 after a call, and the collector doubles it |
+
+## What stands in the way
+
+1. **The offer's computing.** Workers are 16% idle in it, so no placement gives more than a third. Only a cheaper offer or more workers reach 20 s.
+2. **A cancel's waves,** which are the one overload that changed an answer.
+3. **Servers apply everything.** For 20 s after a decision they are the limit, however many workers there are. They write 110 to 230 MB a second for 2 to 15 that come in, and compaction takes about a core. Keeping large values out of the tree was not tried.
+4. **Memory.** At rest a server has 7.4 GB live: 2.9 of devices, 1.4 of the control state and 0.9 of accounts. A device takes 472 bytes, of which 250 or more are rarely used. Histories are still in their devices' rows.
+5. **A worker that restarts** should remember its strength, or take no more than its share of a lost site's shards at first.
+6. A new leader that is over 5 s behind in applying still lets its shards' leases lapse.
+
+256 shards were not tried. With 128, a shard is 6% of a worker's load, which is less than the error in its strength.

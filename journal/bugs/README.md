@@ -8,6 +8,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Baseboards behind hubs can add load in a quarter hour of their cut](baseboards_behind_hubs_dip.md)
 - [Late in a long recovery, the baseline of inverters in heavy houses sinks](baseline_sinks_late_in_recovery.md)
 - [A call just after a flicker passes a transformer's limit](call_after_a_flicker_passes_the_limit.md)
+- [At six million devices, a call soon after a fleet-wide cancel is refused for want of processors](call_after_large_cancel_is_refused.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
