@@ -70,8 +70,8 @@ Times are seconds from the order, the call, the loss or the start of the cut, ov
 
 | Change | Its own gain |
 |---|---|
-| Workers get devices by their cores, less stolen time | In the second run a worker with half its time stolen had 6 shards, and ended with the others at 24 s. With 16 it would have taken about 64 |
-| And less by what their planning has cost, against the median | The second run's last worker was twice as slow with nothing stolen. In the third such a worker had 9 shards, and ended at 31 s |
+| Workers get devices by their cores, less stolen time | In the second run a worker with half its time stolen had 6 shards, and ended with the others at 24 s. With 16 it would have taken about 64, by proportion |
+| And less by what their planning has cost, against the median | The second run's last worker was twice as slow with nothing stolen. In the third such a worker had 9 shards, where stolen time alone would have given it 13, and ended at 31 s |
 | Both are judged over a longer past | Not run at size. Replayed on the traces, moves fell from 173 to 62 and from 107 to 22. The slowest worker's share was 6% more and 4% less |
 | Takeovers go ahead of planning, on every core | 90% of a lost site's shards had owners after 15 s, from 28, and the last after 17, from 43 |
 | A worker with many devices may stand still for 4 s | No lease was lost as the cut began, where 26 had been |
@@ -102,15 +102,15 @@ At d6dd1b15, on the same sizes of machine. The site was killed three minutes aft
 | Protection planned | 5.5 | 40 | 46 | 47 | 44, 21, 20, 15 | 39, 21, 12, 26 | 20 s of listening, then 84% for a processor. A fifth of the workers' time was stolen |
 | Offer | 5.5 | 24 | 30 | 43 | 60, 12, 12, 16 | 20, 15, 16, 47 | 87% for a processor. **One worker was twice as slow, with nothing stolen.** Shared perfectly it would have taken 27 |
 | Booking | 5.7 | 25 | 39 | 45 | 45, 10, 13, 32 | 18, 13, 13, 55 | The offers |
-| **The answer** | **5.7** | | | **49** | | | Decided at 46; the rest is until every shard has the order |
+| **The answer** | **5.7** | | | **53** | | | Decided at 46. A caller then waits until every shard has the order |
 | First plans sent | 6.5 | 47 | 48 | 49 | 39, 19, 10, 31 | 26, 13, 9, 51 | The decision |
 | Nine in ten answered | 19 | 63 | 68 | 82 | 53, 22, 14, 11 | 41, 17, 13, 29 | Homes' links |
 | Joiners | 20 | 70 | 81 | 96 | 49, 20, 14, 18 | 49, 17, 13, 20 | 55% for a processor; the slow worker. Now 127 shards have some |
 | Second round | 41 | 104 | 133 | 216 | 47, 18, 13, 23 | 56, 15, 9, 19 | 72% for a processor, behind 1,580 core-seconds. The last shard had fallen to a server |
 | Site lost: 46 shards copied | 2.5 | 6.7 | 10 | 13 | 43, 17, 11, 29 | 51, 27, 4, 17 | Finding the dead, then 67% for the copies |
 | Their owners started | 4 | 7.8 | 15 | 17 | 36, 16, 9, 39 | 51, 25, 6, 17 | The copies. Gateways' machines had 1% idle, from 2,400,000 devices logging in again |
-| Cut: the first balance | 1 | 24 | 25 | 27 | 82, 11, 4, 4 | 50, 17, 5, 26 | Owners were first asked at about 23 s |
-| A report in the cut | 0.3 | 1.1 | 6.9 | 9.3 | 56, 18, 7, 20 | | The slow worker, where it queued behind the live feed |
+| Cut: the first balance | 1 | 24 | 25 | 27 | 82, 11, 4, 4 | 50, 17, 5, 26 | The slowest was not asked until 23 s |
+| A report in the cut | 0.3 | 1.2 | 2.9 | 6.1 | 50, 12, 21, 16 | 29, 16, 6, 47 | The slow worker. An earlier one took 9.3 |
 
 | Single requests, as owners saw them, s | Typical | Slowest 1% |
 |---|---|---|
@@ -119,9 +119,21 @@ At d6dd1b15, on the same sizes of machine. The site was killed three minutes aft
 | Its alarms | 0.5 | 7.9 |
 | Its balance against the promise | 0.5 | 7.7 |
 
-VERDICT
+| The cut, through 31 minutes with the site lost | |
+|---|---|
+| Admitted; the true firm reduction; the true mean, kW a home | 2.26; 2.46; 2.54 |
+| `delivered` | 109% of what was admitted |
+| `reported` | 2.36, which is 7% low. The worst error was 0.20 kW a home, or 0.79 of what is allowed |
+| Added overload | None, of 99,500 transformers |
+| The oldest report | 98 s |
+| Shards that changed owner | 2, in the last 30 minutes |
+| Armed by the start; violations | 99.8%; none, both in a sample |
 
-In the cut the five workers were 34% idle, but views may take only half of a node's cores, and the live feed's drafts kept those busy. So `status`, which waits 2 s, lacked its load figures.
+Those two guards are not formally run on a cut that has not ended, so these are their figures so far.
+**Only 28 of the 400 parts read the record,** which is 420,723 devices. In the first run all 400 had not finished reading after eight minutes, so the rest were built to skip it. Arming, and the promises that need the record, come from those 28.
+Merged with the rest they show as broken, since every unread plan counts as unrecorded. Loads, comfort and the report come from all 400.
+
+In the cut the five workers were a third idle, but views may take only half of a node's cores, and the live feed's drafts kept those busy. So `status`, which waits 2 s, lacked its load figures.
 
 ## The third run
 
@@ -147,14 +159,14 @@ No lease lapsed for want of a leader's word. Shards moved about 15 times a minut
 
 | Seconds, unless named | Before workers | Target | Now | What binds |
 |---|---|---|---|---|
-| Call to answer | 81 | 20 | 49 and 79, missed | An offer costs 1,600 to 2,000 core-seconds of these machines' time, which is 25 to 31 s on 64 cores and five times the limit |
-| First plans armed, p99 | | 25 | FIRST | The answer, and 13 s of links |
-| All armed, p99 | 557 | 110 | ALL | |
+| Call to answer | 81 | 20 | 53 and 79, missed | An offer costs 1,600 to 2,000 core-seconds of these machines' time, which is 25 to 31 s on 64 cores and five times the limit |
+| First plans armed, p99 | | 25 | 60 and 84, missed | The answer |
+| All armed, p99 | 557 | 110 | 94, met, in the sample | Joiners, which are 3% |
 | First plans armed with a worker killed | | 35 | Not measured | That call was refused |
 | A preview within 3% | | 1 | 17, missed | It would have to cost 64 core-seconds, and costs 390 |
 | An emergency cut beside a call | | 3 | 7.4, missed | Not traced. Its worker was full of a cancel's waves |
 | A site lost, until every shard has an owner | 20, at half the size | 10 | 17 and 39, missed | 2 to 4 s of silence, then copies from three busy servers |
-| The most memory on a machine, GiB | 27 | 16 | 26 on a server and 18.5 on a worker, missed | A server's live heap is 12.6 after a call, and the collector doubles it |
+| The most memory on a machine, GiB | 27 | 16 | 26.5 on a server and 19.4 on a worker, missed | A server's live heap is 13 after a call, and the collector doubles it |
 
 ## What stands in the way
 
