@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/protocol"
@@ -99,12 +100,23 @@ func (t *Timed) worthALook(timer protocol.Millis) bool {
 func (t *Timed) Begin(timer protocol.Millis, e Errand) bool {
 	if e.Kind == Remove {
 		t.removals = append(slices.DeleteFunc(t.removals, func(r removal) bool { return timer >= r.begun+Fresh }), removal{e.Entry.Ref, timer})
+		t.ruleOutMissed(timer, e.Entry)
 		return true
 	}
 	_, latest := t.clock.bounds(timer)
 	next := t.memory
 	next.Writing.OpenUntil = latest.Add(writeTime)
 	return t.commit(timer, &next)
+}
+
+// ruleOutMissed notes that the plan which is being written takes back the only entry, and comes straight after it.
+// No plan that was missed can then have had a later hold, so the answer need not wait out that one's restart.
+func (t *Timed) ruleOutMissed(timer protocol.Millis, e Entry) {
+	next := t.memory
+	if w := &next.Writing; w.Missed && !w.Plan.Hold.Any() && w.Plan.Version == e.Version+1 && len(t.view.Entries) == 1 {
+		w.Missed, w.FirstEnd, w.LastEnd = false, min(cmp.Or(w.FirstEnd, e.Hold.Until), e.Hold.Until), max(w.LastEnd, e.Hold.Until)
+		t.commit(timer, &next)
+	}
 }
 
 // Unsent says that the cloud has surely done nothing with an errand that was begun, so that it may be tried again at once.

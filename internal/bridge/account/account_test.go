@@ -198,3 +198,51 @@ func TestAHoldThatLandsAfterItWasDeclinedIsRemoved(t *testing.T) {
 		t.Error(h)
 	}
 }
+
+// withOneHold returns a rig whose only thermostat has a hold from some minutes on.
+func withOneHold(t *testing.T, from protocol.Minute) (*rig, *home) {
+	r := newRig(t, 1, 1, 1)
+	r.run(minutes(1))
+	r.issue(0, r.holdIn(from, 200))
+	if r.run(minutes(10)); len(r.homes[0].entries) != 1 {
+		t.Fatal(r.homes[0])
+	}
+	return r, r.homes[0]
+}
+
+func TestRemovalsThatKeepFailingAreAFaultUntilOneSucceeds(t *testing.T) {
+	r, h := withOneHold(t, 120)
+	h.keepsHold = true
+	r.issue(0, protocol.Hold{})
+	r.run(minutes(5))
+	r.run(minutes(10), func() {
+		if !h.report.Fault.InCloud() {
+			t.Fatalf("it reports no fault: %s", h)
+		}
+	})
+	h.keepsHold = false
+	if r.run(minutes(5)); h.report.Fault != 0 || h.held != h.issued {
+		t.Errorf("it reports fault %d: %s", h.report.Fault, h)
+	}
+}
+
+func TestABridgeWithAnEmptyStoreSoonAnswersForAHoldThatItTakesBack(t *testing.T) {
+	r, h := withOneHold(t, 120)
+	b := r.bridges[0]
+	b.Account, b.deadUntil = nil, r.now.Add(minutes(5))
+	clear(b.stores)
+	r.issue(0, protocol.Hold{})
+	if r.run(minutes(15)); len(h.entries) > 0 || h.held != h.issued {
+		t.Error(h)
+	}
+}
+
+// This shows an open bug: see journal/bugs/unreachable_hold_passes_lowest_floor.md.
+func TestAHoldStillGoesUnderTheLowestFloorWhileItsCloudIsDown(t *testing.T) {
+	r, h := withOneHold(t, 8)
+	r.downUntil, h.setpoint = r.now.Add(minutes(120)), 1300
+	h.revision++
+	if r.run(minutes(60)); len(h.entries) == 0 || h.setpoint-h.entries[0].Hold.At(r.now.Minute()) >= protocol.LowestFloor {
+		t.Error("it now keeps the floor: close the bug")
+	}
+}

@@ -60,6 +60,9 @@ type trouble struct {
 	strikes                   uint
 	fault                     protocol.Fault
 	restsUntil, rejectedUntil protocol.Millis
+	// refusals counts the writes and removals that have failed in a row, the last at refusedAt. A look that succeeds says nothing of those.
+	refusals  int
+	refusedAt protocol.Millis
 }
 
 // faultOf returns what a thermostat should report of its route.
@@ -67,7 +70,7 @@ func (a *Account) faultOf(timer protocol.Millis, t *thermostat) protocol.Fault {
 	switch {
 	case a.failures >= failuresToProbe && timer-a.failingSince >= patience:
 		return a.fault
-	case t.fault == 0 && timer < t.rejectedUntil:
+	case t.fault == 0 && (timer < t.rejectedUntil || t.refusals >= failuresToProbe && timer < t.refusedAt+rejectedFor):
 		return protocol.FaultCloudRejects
 	}
 	return t.fault
@@ -85,6 +88,11 @@ func (a *Account) Finish(timer protocol.Millis, r *Request, reply Reply) {
 		t := &a.thermostats[member]
 		if t.busy = false; reply.Unsent && r.Errand.Kind != device.Look && reply.Fault != protocol.FaultCloudRejects {
 			t.Unsent(timer, r.Errand)
+		}
+		if changes := r.Errand.Kind != device.Look; changes && reply.Fault == 0 {
+			t.refusals = 0
+		} else if changes && !general {
+			t.refusals, t.refusedAt = t.refusals+1, timer
 		}
 		switch {
 		case reply.Fault != 0 && general:

@@ -47,6 +47,7 @@ type home struct {
 	onlineAt  protocol.Instant
 	fault     protocol.Fault
 	poisons   bool
+	keepsHold bool // its cloud fails every removal
 	wasHeld   bool
 	dismissed protocol.Minute
 	story     []string
@@ -163,6 +164,8 @@ func (r *rig) serve(request *account.Request) (reply account.Reply) {
 			view := &device.View{Online: r.now.Sub(h.onlineAt), Entries: slices.Clone(h.entries), Setpoint: h.setpoint}
 			reply.Shown = append(reply.Shown, account.Shown{Fault: h.fault, Online: !h.offline, View: view})
 		}
+	case request.Errand.Kind == device.Remove && r.homes[request.Members[0]].keepsHold:
+		return account.Reply{Fault: protocol.FaultCloudDown}
 	case !r.chance(r.losses):
 		r.pass(r.homes[request.Members[0]], request.Errand)
 	}

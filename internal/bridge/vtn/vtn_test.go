@@ -228,6 +228,19 @@ func TestAServerThatHasLostItsEventsCancelsNone(t *testing.T) {
 	m.send("oadrRequestEvent", "", "oadrDistributeEvent")
 }
 
+// This shows an open bug: see journal/bugs/stale_openadr_bridge_cancels_holds.md.
+func TestAServerFromAStaleCopyStillLeavesNewerHoldsOut(t *testing.T) {
+	m := newMaker(t)
+	stale := must(os.ReadFile(m.config.StatePath))
+	m.write(1, 100)
+	m.optIn(m.send("oadrPoll", "", "oadrDistributeEvent").Events[0].ID, 0)
+	must(0, os.WriteFile(m.config.StatePath, stale, 0o600))
+	m.restart()
+	if events := m.send("oadrRequestEvent", "", "oadrDistributeEvent").Events; len(events) > 0 {
+		t.Errorf("it sends %+v: close the bug", events)
+	}
+}
+
 func TestReadingsAreAskedForAndABadOneCostsOnlyItsThermostat(t *testing.T) {
 	m := newMaker(t)
 	describe := func(rID string) string {

@@ -79,29 +79,40 @@ func (o *Owner) fenceAbove(slot grid.Slot, seen protocol.Version) {
 }
 
 // liftStranded lifts the plan of one excluded home on a transformer, if its withdrawal could not be booked or did not arrive in time.
-// A medical home goes whatever room there is, and its neighbours then make some. Any other goes only from beside lost plans.
+// One that needs heat goes whatever room there is, and its neighbours then make some. Any other goes only from a timed hold, or from beside lost plans.
 func (o *Owner) liftStranded(index int32) {
 	t, now := &o.transformers[index], o.commandTime().Minute()
 	if o.timeInDoubt() {
 		o.marksOf(index) // no withdrawal does it meanwhile
 	}
-	if !o.elapsed(t.liftedAt, medicalLiftGap) || !slices.ContainsFunc(t.marks, func(m mark) bool { return m.Excluded }) {
+	pressing := func(m mark) bool { return m.Excluded || m.TooDeep }
+	if !o.elapsed(t.liftedAt, medicalLiftGap) || !slices.ContainsFunc(t.marks, pressing) {
 		return
 	}
 	marks := o.marksOf(index)
 	for _, silent := range [...]bool{false, true} {
 		for _, m := range marks {
-			if !m.Excluded || o.silent(m.Slot) != silent || !silent && !o.elapsed(m.since, medicalPatience) || o.state.Lifting(m.Slot, now) || !o.state.Stranded(m.Slot, now) {
+			if !pressing(m) || o.silent(m.Slot) != silent || !silent && !o.elapsed(m.since, medicalPatience) || o.state.Lifting(m.Slot, now) || !o.state.Stranded(m.Slot, now) {
 				continue
 			}
 			lost := !silent && o.state.Devices[m.Slot].UnsureUntil == 0 && o.elapsed(m.since, protocol.OneMinute)
 			// A lift names no minutes, so a medical home waits for a doubted clock only as long as that usually takes.
-			if o.state.Medical(m.Slot) && (lost || !o.suspect) || lost && !o.timeInDoubt() && o.mayLift(m.Slot, o.models.Latest(m.Slot).Power) {
+			if o.state.NeedsHeat(m.Slot, now) && (lost || !o.suspect) || lost && !o.timeInDoubt() && o.hasRoomToLift(index, m.Slot, now) {
 				o.lift(m.Slot, &o.contacts[m.Slot])
 				return
 			}
 		}
 	}
+	t.crampedIn = now
+}
+
+// hasRoomToLift reports whether a transformer can bear a stranded device that must wait for that.
+func (o *Owner) hasRoomToLift(index int32, slot grid.Slot, now protocol.Minute) bool {
+	if o.state.Unsure(o.state.Transformers[index], now) {
+		return o.mayLift(slot, o.models.Latest(slot).Power)
+	}
+	// Room changes slowly, and this is asked every second.
+	return o.transformers[index].crampedIn != now && o.reconciler.MayRemove(o.street(index), slot)
 }
 
 func (o *Owner) lift(slot grid.Slot, c *contact) {

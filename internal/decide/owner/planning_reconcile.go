@@ -39,6 +39,8 @@ type backlog struct {
 	// wavedAt is when it was last sent withdrawals, and liftedAt when a lost plan was last lifted there.
 	wavedAt, liftedAt protocol.Instant
 	waves             int
+	// crampedIn is the last minute in which no stranded device could be lifted.
+	crampedIn protocol.Minute
 }
 
 // mark is a device in which some change is not in force.

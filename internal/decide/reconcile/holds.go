@@ -1,7 +1,11 @@
 package reconcile
 
 import (
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 
@@ -39,7 +43,7 @@ func (r *Reconciler) endHolds() {
 		switch unwanted := atOnce || plan.CutEnd < old.CutEnd && plan.CutEnd <= old.Hold.From; {
 		case unwanted && old.Hold.From >= r.changeFrom(a, 1):
 			r.try(i, &protocol.Plan{Events: plan.Events, CutEnd: min(plan.CutEnd, r.Now)})
-		case r.State.Medical(a.Slot) || len(a.Unanswered()) > 0: // its owner lifts the first with no booking, and a bridge keeps one write open
+		case r.State.NeedsHeat(a.Slot, r.Now) || len(a.Unanswered()) > 0: // its owner lifts the first with no booking, and a bridge keeps one write open
 		case atOnce:
 			r.endSooner(i, &plan)
 		case tooDeep:
@@ -66,6 +70,20 @@ func (r *Reconciler) endSooner(account int, old *protocol.Plan) {
 			return
 		}
 	}
+}
+
+// MayRemove reports whether a thermostat's plans are all answered, and its transformer has room for it to catch up now.
+// An end that is moved needs room in every minute until the old one. A removal lands within its window or never, so it needs room only then.
+func (r *Reconciler) MayRemove(street Street, slot grid.Slot) bool {
+	r.Street = street
+	r.open()
+	i := slices.IndexFunc(r.ledger.Accounts, func(a ledger.Account) bool { return a.Slot == slot && !a.Departed })
+	if i < 0 || r.replaceable(i) == nil || len(r.ledger.Accounts[i].Unanswered()) > 0 {
+		return false
+	}
+	a, normal := &r.ledger.Accounts[i], r.draft.Normal(i)
+	load, length := a.RestartAfter(a.Newest().Hold.Offset, normal)
+	return slices.Min(r.draft.Spare[:shard.RemovalWindow+max(length, ledger.RunningOn)]) >= max(load, a.Newest().RestartLoad())-normal
 }
 
 func (r *Reconciler) tryHold(account int, plan *protocol.Plan) bool {

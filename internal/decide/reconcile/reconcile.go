@@ -46,8 +46,8 @@ type Mark struct {
 	Slot grid.Slot
 	// Events lists those for whose cancel or shortening it may still be held.
 	Events []protocol.EventID
-	// Excluded means that it may be held though it must not be.
-	Excluded bool
+	// Excluded means that it may be held though it must not be, and TooDeep that it may be held under too low a floor.
+	Excluded, TooDeep bool
 	// Unasked means that its turns must make room for a device that has strayed, and no operator's change is waiting.
 	Unasked bool
 }
@@ -79,7 +79,7 @@ func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 			continue
 		}
 		if unmet := r.State.Unmet(a.Slot, r.Now); unmet.Any() || squeezed && r.turnAtRisk(a) || slices.Contains(exporting, i) {
-			marks = append(marks, Mark{a.Slot, unmet.Events, unmet.Excluded, !unmet.Any() && !r.State.SqueezedByChange(r.Transformer, r.Now)})
+			marks = append(marks, Mark{a.Slot, unmet.Events, unmet.Excluded, unmet.TooDeep, !unmet.Any() && !r.State.SqueezedByChange(r.Transformer, r.Now)})
 		}
 	}
 	return marks

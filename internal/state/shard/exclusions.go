@@ -65,5 +65,28 @@ func (s *State) Floor(slot grid.Slot) protocol.CentiC {
 // TooDeep reports whether a plan would let its home grow colder than the resident now allows.
 func (s *State) TooDeep(slot grid.Slot, plan *protocol.Plan, now protocol.Minute) bool {
 	floor := s.Floor(slot)
-	return 0 < floor && floor < plan.FloorBelow && s.Withholds(s.Account(slot), plan, now)
+	return 0 < floor && floor < plan.FloorBelow && s.Withholds(s.Account(slot), plan, now) || s.passesFloor(slot, plan, now)
+}
+
+// passesFloor reports whether a plan has a timed hold that is too deep for the present floor. No thermostat would stop at that.
+func (s *State) passesFloor(slot grid.Slot, plan *protocol.Plan, now protocol.Minute) bool {
+	return plan.Hold.Until > now+Notice && s.Floor(slot) > 0 && plan.Hold.Offset > s.Account(slot).DeepestHold(s.Floor(slot))
+}
+
+// NeedsHeat reports whether a device must be freed whatever room there is: its home is medical, or a timed hold would pass its floor.
+func (s *State) NeedsHeat(slot grid.Slot, now protocol.Minute) bool {
+	return s.Medical(slot) || s.anyPlan(slot, func(plan *protocol.Plan) bool { return s.passesFloor(slot, plan, now) })
+}
+
+// HeldThoughExempt reports whether a timed hold may last for a long time yet in a home that an operator has taken out.
+func (s *State) HeldThoughExempt(slot grid.Slot, now protocol.Minute) bool {
+	const long protocol.Minute = 30
+	return s.anyPlan(slot, func(plan *protocol.Plan) bool {
+		return plan.Hold.Until > now+long && s.Exempt(slot, plan.Events, max(now, plan.Start()), plan.End())
+	})
+}
+
+func (s *State) anyPlan(slot grid.Slot, is func(*protocol.Plan) bool) bool {
+	account := s.Account(slot)
+	return account != nil && slices.ContainsFunc(account.Plans, is)
 }

@@ -15,6 +15,9 @@ import (
 // fenceWindow is how long a device has to adopt the plan that a Fence gives it.
 const fenceWindow protocol.Minute = 5
 
+// RemovalWindow is that of a thermostat with a timed hold, whose bridge needs the time for a write as well.
+const RemovalWindow = fenceWindow + protocol.WriteTime
+
 // Fence gives an empty plan of the new generation to devices that hold one that a restore lost. Once they
 // acknowledge it, they can never act on the lost one. It also frees those that are Stranded. Only an owner makes a Fence.
 //
@@ -47,7 +50,10 @@ func (f *Fence) apply(a *applier) error {
 			a.noteLost(slot, nil)
 		}
 		adoptBy := max(a.now+fenceWindow, a.Devices[slot].ReleasedUntil)
-		if t := a.Transformers[a.Devices[slot].Transformer]; a.Medical(slot) {
+		if a.HeldThoughExempt(slot, a.now) {
+			adoptBy = max(adoptBy, a.now+RemovalWindow)
+		}
+		if t := a.Transformers[a.Devices[slot].Transformer]; a.NeedsHeat(slot, a.now) {
 			adoptBy = max(adoptBy, a.heldUntil(slot))
 			t.UnbookedUntil = max(t.UnbookedUntil, adoptBy)
 			a.changed(a.Devices[slot].Transformer)
@@ -86,11 +92,13 @@ func (s *State) SentBackOf(plan *protocol.Plan) SentBack {
 	return SentBack{without(plan.Events, func(id protocol.EventID) bool { return !s.knowsEventOf(plan, id) }), plan.CutEnd}
 }
 
-// Stranded reports whether a device may be held, and cannot wait for room: its home is medical, or it
-// is excluded in some other way on a transformer where lost plans may take up the whole ledger.
+// Stranded reports whether a device may be held, and cannot wait for a booking: it needs heat, or it is excluded
+// and has a timed hold, or is on a transformer where lost plans may take up the whole ledger.
 func (s *State) Stranded(slot grid.Slot, now protocol.Minute) bool {
-	excluded, _ := s.unmetToReplicas(slot, now)
-	return excluded && (s.Medical(slot) || s.Unsure(s.Transformers[s.Devices[slot].Transformer], now))
+	if excluded, _ := s.unmetToReplicas(slot, now); !excluded {
+		return s.anyPlan(slot, func(plan *protocol.Plan) bool { return s.passesFloor(slot, plan, now) })
+	}
+	return s.NeedsHeat(slot, now) || s.HeldThoughExempt(slot, now) || s.Unsure(s.Transformers[s.Devices[slot].Transformer], now)
 }
 
 // Lifting reports whether a plan with no caps is on its way to a device, and can still be adopted.

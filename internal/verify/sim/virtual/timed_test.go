@@ -1,12 +1,17 @@
 package virtual
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/scenario"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 const (
@@ -99,4 +104,39 @@ func TestRandomTimelinesKeepThePromisesWithTimedHolds(t *testing.T) {
 			t.Logf("the scenario:\n%s", text)
 		}
 	})
+}
+
+func TestNoTimedHoldOutlastsATightenedFloorWhereThereIsNoRoom(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	var tooDeep int
+	watch(t, timedStreet+allTimed+"run: {start: d1 16:00, end: d1 18:05}\n"+timedCall+
+		"- {at: d1 17:20, do: derate_transformers, scope: all, limit_pct_of_before: 60}\n", func(minutes protocol.Minute, b *backend.Backend) {
+		var rows grid.Rows
+		for i := range 200 {
+			rows.Homes = append(rows.Homes, grid.HomeRow{Home: grid.Home{ID: fmt.Sprint("h", i), FloorBelow: 100}, Blank: ^grid.FloorCell})
+		}
+		switch minutes {
+		case 90:
+			must[schema.ImportResult](t)(b.ImportFleet(t.Context(), "ana", rows, schema.ImportOptions{Confirm: true}))
+		case 120:
+			for _, row := range rows.Homes {
+				for _, plan := range must[schema.Home](t)(b.Home(t.Context(), row.ID)).Devices[0].Plans {
+					if plan.Hold.At(b.Host.Clock.Now().Minute()) > row.FloorBelow {
+						tooDeep++
+					}
+				}
+			}
+		}
+	})
+	if tooDeep > 0 {
+		t.Errorf("%d holds are deeper than their floors half an hour later", tooDeep)
+	}
+}
+
+func TestOptOutsEndTimedHoldsWithNoAddedOverload(t *testing.T) {
+	result := runTimed(t, timedStreet+allTimed+timedCall+"- {at: d1 17:30, do: opt_out_homes, scope: all, homes: 80, for_min: 900}\n")
+	if t.Log(result.PlanHours); result.AddedOverloadTransformers > 0 {
+		t.Errorf("%d transformers got added overload", result.AddedOverloadTransformers)
+	}
 }

@@ -1,0 +1,98 @@
+package owner_test
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// newHeldStreet has ten homes a quarter of an hour into timed holds. Those of the first few last four hours.
+// The rest end together with the cut, which leaves the transformer at risk then.
+func newHeldStreet(t *testing.T, long int) *rig {
+	r := newRig(t, 1, 10)
+	order := r.order(1)
+	order.End += 60
+	r.reserve(order)
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	r.change(&shard.Freeze{Frozen: true})
+	for i, h := range r.homes {
+		hold := protocol.Hold{From: order.Start, Until: order.End + protocol.EarlyRise, Offset: 190}
+		if i < long {
+			hold.Until = order.Start + 240
+		}
+		plan := &protocol.Plan{
+			Version: r.state.NextVersion(r.state.Account(r.slot(h))), Events: []protocol.EventID{1}, AdoptBy: hold.From, CutEnd: order.End,
+			Restart: hold.Until - protocol.EarlyRise, FloorBelow: 250, Hold: hold, Caps: hold.Caps(pump, hold.Until+40),
+		}
+		for _, s := range []*shard.State{r.state, r.follower} {
+			s.Account(r.slot(h)).Add(plan, r.minute(0), false)
+		}
+		h.heater.Receive(r.timer(), &protocol.Downlink{Plan: plan})
+	}
+	row := r.state.Transformers[0].Transformer
+	row.Limit = 24_000
+	r.run(1)
+	r.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{row}}})
+	r.run(24)
+	if n := r.withHolds(r.homes...); n != len(r.homes) {
+		t.Fatalf("only %d homes have holds", n)
+	}
+	return r
+}
+
+func (r *rig) withHolds(homes ...*home) (n int) {
+	for _, h := range homes {
+		if plan := h.heater.Plan(); plan != nil && plan.Hold.Until > r.minute(0) {
+			n++
+		}
+	}
+	return n
+}
+
+// expectRemoved requires that a home was sent a plan with no hold, and with the time that a bridge needs for a write.
+func (r *rig) expectRemoved(h *home, since protocol.Minute) {
+	r.Helper()
+	if sent := r.sent[h.device]; r.withHolds(h) > 0 || sent[len(sent)-1].AdoptBy < since+2*protocol.WriteTime {
+		r.Errorf("%s holds %+v", h.id, h.heater.Plan())
+	}
+}
+
+func TestATimedHoldThatWouldPassATightenedFloorIsRemovedAtOnce(t *testing.T) {
+	r := newHeldStreet(t, 2)
+	since := r.minute(0)
+	r.edit(r.homes[0], func(row *grid.Home) { row.FloorBelow = 100 })
+	r.edit(r.homes[1], func(row *grid.Home) { row.FloorBelow = 240 })
+	r.run(1)
+	r.expectRemoved(r.homes[0], since)
+	if r.run(5); r.withHolds(r.homes[1:]...) != 9 {
+		t.Error("a hold that keeps to its floor was removed")
+	}
+	r.checkReplicas()
+}
+
+func (r *rig) optOut(homes ...*home) {
+	for _, h := range homes {
+		r.edit(h, func(row *grid.Home) { row.OptOuts = grid.Spans{{From: r.minute(0), Until: r.minute(600)}} })
+	}
+}
+
+func TestAnOptOutEndsATimedHoldThoughLaterRestartsAreAtRisk(t *testing.T) {
+	r := newHeldStreet(t, 1)
+	since := r.minute(0)
+	r.optOut(r.homes[0])
+	r.run(4)
+	r.expectRemoved(r.homes[0], since)
+	r.checkReplicas()
+}
+
+func TestOptOutsEndTimedHoldsOnlyAsThereIsRoomToCatchUp(t *testing.T) {
+	r := newHeldStreet(t, 10)
+	r.optOut(r.homes...)
+	r.run(25)
+	var load protocol.Watts
+	if r.each(func(h *home) { load += h.power }); load == 0 || load > 24_000 {
+		t.Errorf("they draw %d W, and %d have holds", load, r.withHolds(r.homes...))
+	}
+}
