@@ -73,6 +73,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
+- [With OpenADR, a bridge that runs from a stale copy cancels newer holds](stale_openadr_bridge_cancels_holds.md)
 - [With whole-degree thermostats, a steered cut is misreported, and can be steered short](steered_cut_of_coarse_inverters_misreported.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
 - [With strips in every home, a report is slightly high](strips_report_is_slightly_high.md)
@@ -80,6 +81,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Plans that took over from pickups passed the limit for comfort](take_over_passes_limit.md)
 - [A timed limit that has run out starts again after a cut](timed_battery_limit_starts_again.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
+- [A timed hold that cannot be reached can take a room under 12 °C](unreachable_hold_passes_lowest_floor.md)
 - [Another transformer's meter, or its history, adds false headroom until it is named](wrong_meter_adds_headroom_until_named.md)
 - [Meters that are all wrong alike scale sound devices' watts](wrong_meters_scale_sound_devices.md)
 
@@ -332,6 +334,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [One lost order leaves a water heater off](echoed_switch_order_leaves_tank_off.md)
 - [An emergency cut is refused for homes at their programme's limit](emergency_cut_refused_at_limit.md)
 - [Homes at their limit are not paid for all of an emergency cut](emergency_cut_underpaid_at_limit.md)
+- [After a bridge lost its store, holds that it removed stayed outstanding for an hour](empty_bridge_store_leaves_cancel_outstanding.md)
 - [An empty charger's profile outlasts the next car's deadline](empty_chargers_profile_passes_deadline.md)
 - [An extension that was admitted nothing took half of another event's kW in the report](empty_extension_takes_other_events_kw.md)
 - [An empty secret file kept the old secret](empty_secret_file_keeps_old_secret.md)
@@ -752,6 +755,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An extension with its intervals out of order cancelled the event](openadr_unordered_intervals_cancel.md)
 - [An OpenADR event whose descriptor had no objectType refused a shortening, and could be called twice](openadr_untyped_descriptor_refuses_shortening.md)
 - [A date was refused where the clocks change at midnight](opt_out_date_refused_at_midnight_change.md)
+- [An opt-out kept its timed hold on a transformer that was at risk](opt_out_keeps_timed_hold.md)
 - [An opt-out of tomorrow's event took homes out of tonight's too](opt_out_tomorrow_refuses_call.md)
 - [Rows above a sorted sheet's header were dropped in silence](opt_outs_above_header_dropped.md)
 - [Pickup schedules counted on homes that had opted out](opted_out_homes_overload_pickup.md)
@@ -879,6 +883,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [One refused notice stopped all others](refused_notice_stops_all_notices.md)
 - [A refusal other than `invalid_grant` left a removed admin their session](refused_refresh_keeps_removed_admin.md)
 - [A removal that was refused was carried out all the same](refused_removal_is_carried_out.md)
+- [A cloud that refused every removal raised no alarm of its own](refused_removal_names_no_cloud.md)
 - [The repeat of a refused removal was answered as done](refused_removal_repeated_says_done.md)
 - [A delayed copy of a refused request made the change](refused_request_repeats_as_change.md)
 - [A region given as a feeder had an empty answer](region_as_feeder_gives_nothing.md)
@@ -1175,6 +1180,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Thermostats that restart by their setpoint are overpaid after a flicker](thermostats_that_restart_by_setpoint_overpaid.md)
 - [3.500 W was read as 3.5 W in a file with tabs](thousands_point_read_as_decimal.md)
 - [A tight protected street passed its limit with charge to spare](tight_street_passes_limit_with_charge_to_spare.md)
+- [A timed hold outlasted a tightened comfort floor](tightened_floor_keeps_timed_hold.md)
 - [A tighter floor did not reach a home that was in touch](tighter_floor_finds_no_room.md)
 - [A tighter floor was ignored in a freeze](tighter_floor_ignored_in_freeze.md)
 - [A time that is set back by mistake ends sessions](time_set_back_ends_sessions.md)
