@@ -110,7 +110,7 @@ func TestNoTimedHoldOutlastsATightenedFloorWhereThereIsNoRoom(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	var tooDeep int
-	watch(t, timedStreet+allTimed+"run: {start: d1 16:00, end: d1 18:15}\n"+timedCall+
+	watch(t, timedStreet+allTimed+"links: {unreachable_pct_at_any_time: 0}\nrun: {start: d1 16:00, end: d1 18:05}\n"+timedCall+
 		"- {at: d1 17:20, do: derate_transformers, scope: all, limit_pct_of_before: 60}\n", func(minutes protocol.Minute, b *backend.Backend) {
 		var rows grid.Rows
 		for i := range 200 {
@@ -119,7 +119,7 @@ func TestNoTimedHoldOutlastsATightenedFloorWhereThereIsNoRoom(t *testing.T) {
 		switch minutes {
 		case 90:
 			must[schema.ImportResult](t)(b.ImportFleet(t.Context(), "ana", rows, schema.ImportOptions{Confirm: true}))
-		case 130: // each transformer frees one of its 20 homes a minute, and the answers take some more
+		case 120: // each transformer frees one of its 20 homes a minute, and the answers take some more
 			for _, row := range rows.Homes {
 				for _, plan := range must[schema.Home](t)(b.Home(t.Context(), row.ID)).Devices[0].Plans {
 					if plan.Hold.At(b.Host.Clock.Now().Minute()) > row.FloorBelow {
@@ -130,7 +130,7 @@ func TestNoTimedHoldOutlastsATightenedFloorWhereThereIsNoRoom(t *testing.T) {
 		}
 	})
 	if tooDeep > 0 {
-		t.Errorf("%d holds are deeper than their floors 40 minutes later", tooDeep)
+		t.Errorf("%d holds are deeper than their floors half an hour later", tooDeep)
 	}
 }
 
