@@ -80,6 +80,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [Plans that took over from pickups passed the limit for comfort](take_over_passes_limit.md)
 - [A timed limit that has run out starts again after a cut](timed_battery_limit_starts_again.md)
+- [Baseboards on timed holds in light houses can give a third of their promise](timed_light_houses_fall_short.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
 - [A timed hold that cannot be reached can take a room under 12 °C](unreachable_hold_passes_lowest_floor.md)
 - [Another transformer's meter, or its history, adds false headroom until it is named](wrong_meter_adds_headroom_until_named.md)

@@ -140,3 +140,20 @@ func TestOptOutsEndTimedHoldsWithNoAddedOverload(t *testing.T) {
 		t.Errorf("%d transformers got added overload", result.AddedOverloadTransformers)
 	}
 }
+
+// This is expected to fail: see journal/bugs/timed_light_houses_fall_short.md.
+func TestTimedBaseboardsInLightHousesStillFallFarShort(t *testing.T) {
+	result := runTimed(t, allTimed+`
+seed: 7701
+run: {start: d1 15:00, end: d1 18:10}
+grid: {limit_x_nameplate: 1.5, feeders: [{name: elm, home_mix: baseboards, transformers: [{count: 20, kva: 75, homes_each: 10}]}]}
+home_mixes_pct: {baseboards: {baseboard: 100}}
+home_types: {baseboard: {resistance_heat_kw: 6}}
+home_model: {heat_capacity_kwh_per_c: {uniform: [0.9, 1.7]}, mass: {kwh_per_c: 5, coupling_kw_per_c: 1}}
+timeline: [{at: d1 15:20, do: call_event, event: E1, start: d1 16:00, duration_min: 120, ask_kw_per_home: 20}]
+`)
+	e := result.Events[0]
+	if t.Log(e.Admitted, *e.Firm); *e.Firm >= 0.9*e.Admitted {
+		t.Error("it now passes: close the bug, and take it out of docs/known-issues.md")
+	}
+}
