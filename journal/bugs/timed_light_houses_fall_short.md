@@ -11,4 +11,4 @@
   | 7703 | 1.12 | 0.28 | 0.88 | 0.26 | 0.37 | 0.49 |
 
 - **Cause:** Not traced. The promise seems to take a house that is yet to be learned for a heavier one than it is. Seed 7702 shows that learning is not all of it.
-- **Test:** `TestTimedBaseboardsInLightHousesStillFallFarShort` in internal/verify/sim/virtual, which is expected to fail
+- **Test:** `TestTimedBaseboardsInLightHousesStillFallFarShort` in internal/verify/sim/virtual, which is expected to fail. Its run is not one of those above, and gives 0.86 of 1.15
