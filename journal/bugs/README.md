@@ -70,6 +70,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Days with two peaks, and three other scenarios, fail guards that they used to pass](second_peak_misses_its_guards.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
+- [After a cut at night or in the morning, the recovery can run into the evening's load](slow_recovery_meets_the_evening.md)
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
@@ -83,6 +84,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Baseboards on timed holds in light houses can give a third of their promise](timed_light_houses_fall_short.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
 - [A timed hold that cannot be reached can take a room under 12 °C](unreachable_hold_passes_lowest_floor.md)
+- [One wave of plans can book a new peak that only the next wave mends](waves_book_a_peak.md)
 - [Another transformer's meter, or its history, adds false headroom until it is named](wrong_meter_adds_headroom_until_named.md)
 - [Meters that are all wrong alike scale sound devices' watts](wrong_meters_scale_sound_devices.md)
 

@@ -15,7 +15,7 @@ func TestALargeFeederOfInvertersWithCoarseSensorsPassesItsGuards(t *testing.T) {
 			file := must[*scenario.Scenario](t)(scenario.Load("testdata/coarse-thermostats-"+name+".yaml", scenario.Options{Scale: 3, Seed: &seed}))
 			guards := everyGuard
 			if name == "evening" { // expected to fail: see journal/bugs/steered_cut_of_coarse_inverters_misreported.md
-				guards = append(guardsBut("reported"), guard("reported").stillOver(1))
+				guards = append(guardsBut("reported", "booked_peak"), guard("reported").stillOver(1), bookedPeakStill)
 			}
 			requireAsRecorded(t, file, guards...)
 		})

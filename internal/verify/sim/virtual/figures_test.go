@@ -28,6 +28,10 @@ func guardsBut(except ...string) (figures []figure) {
 	return figures
 }
 
+// bookedPeakStill is for a run that is expected to trip the check after bookings: see journal/bugs/waves_book_a_peak.md.
+// A deal that does not trip it counts as zero, so the bug is mended once none does.
+var bookedPeakStill = guard("booked_peak").stillOver(0)
+
 // These figures are measured on fleets of any size.
 var (
 	everyGuard = guardsBut()

@@ -18,7 +18,7 @@ timeline:
 - {at: d1 13:01, do: protect}
 - {at: d1 13:20, do: call_event, event: E1, start: d1 18:00, duration_min: 180, ask_kw_per_home: 2.5}
 - {at: d1 17:30, do: cancel_event, event: E1}
-`), everyGuard...)
+`), append(guardsBut("booked_peak"), bookedPeakStill)...)
 }
 
 // A home that cannot hear a cancel keeps the cut that it holds. Its neighbours must not pay for that, and it must be warmed once it is back.

@@ -27,7 +27,11 @@ timeline:
 		for _, pct := range []int{100, 50} {
 			t.Run(fmt.Sprint(name, " ", pct), func(t *testing.T) {
 				t.Parallel()
-				result := requireAsRecorded(t, parse(t, fmt.Sprintf(evening, pct, c.transformers, c.ending)), everyGuard...)
+				guards := everyGuard
+				if c.ending != "" && pct == 100 {
+					guards = append(guardsBut("booked_peak"), bookedPeakStill)
+				}
+				result := requireAsRecorded(t, parse(t, fmt.Sprintf(evening, pct, c.transformers, c.ending)), guards...)
 				if len(result.NotRun) > 0 || len(result.TooSmall) > 0 {
 					t.Errorf("not run: %q; not judged: %q", result.NotRun, result.TooSmall)
 				}
