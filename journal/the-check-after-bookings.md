@@ -28,4 +28,8 @@ Weather, overrides and outages can raise the expected load too. They raise the a
 
 On the first five drawn nights with faults, of 1,300 homes, four stayed at 99.6 to 103.6%. The fifth tripped at 106.7%, for one minute: a cancel's withdrawal had left many plans to end together eleven hours later. The next round mended it, so no other guard could have seen it.
 
-I had expected first plans to trip it most, since they have the least room. None of those five did.
+I had expected first plans to trip it most, since they have the least room. None of those five did. Later some did, and that was the check's own error: it took every freed thermostat to start at once, where first plans count on those that rest. It now lets them rest.
+
+It also showed a true fault that the twins had not yet been asked about. On a drawn night of baseboards it tripped in every other round of preheating, and the whole night then reached 126%. Rounds had moved to every 15 minutes, while a transformer rested for 19, so the load swung with a period of half an hour. My first guess was that the credit for unused turns was to blame. Removing it left 120%. [A shorter rest](only-the-room-that-is-needed.md) left 106%.
+
+It still trips on about one drawn night in nine, which is [an open bug](bugs/waves_book_a_peak.md). Just after a call it adds up to two simulations of the feeder, to the 17 of the call and its next round.

@@ -67,11 +67,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
-- [Days with two peaks, and three other scenarios, fail guards that they used to pass](second_peak_misses_its_guards.md)
+- [Days with two peaks, and two other scenarios, fail guards](second_peak_misses_its_guards.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [After a cut at night or in the morning, the recovery can run into the evening's load](slow_recovery_meets_the_evening.md)
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
+- [When a feeder drops out of a small event, the others make up too little](small_event_makes_up_too_little.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
 - [With OpenADR, a bridge that runs from a stale copy cancels newer holds](stale_openadr_bridge_cancels_holds.md)

@@ -91,3 +91,21 @@ func TestATargetsPartsAddUpAndStayWithinReach(t *testing.T) {
 		}
 	}
 }
+
+// This is expected to fail: see journal/bugs/small_event_makes_up_too_little.md.
+func TestASmallEventStillSettlesUnderItsPromiseWhenAFeederDropsOut(t *testing.T) {
+	const start, promised = protocol.Minute(30_000_000), 160_000
+	order := shard.Order{Event: 1, Start: start, End: start + 120, AskPerHome: 400}
+	task := &control.Task{Order: order, Round: control.Round{Homes: 400}, Promised: commitment.Flat(order.Cut(), promised)}
+	var l leaning
+	var gives commitment.Watts
+	for step := range 120 {
+		gives = commitment.Watts(0.55 * promised * (1 + l.leans[0]))
+		l = l.next(task, &owner.Balance{Promised: promised, Stuck: promised / 2, Measured: gives}, 20, (start + 10).Start().Add(protocol.Millis(step)*watchEvery))
+	}
+	if gives >= promised {
+		t.Error("it now passes: close the bug, and take it out of docs/known-issues.md")
+	} else if gives < 0.85*promised {
+		t.Errorf("it gives %d W, which is worse than is known", gives)
+	}
+}
