@@ -32,6 +32,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
 - [Homes that burnt gas through a cut were paid for it](heater_back_from_gas_is_paid.md)
+- [With a holdout, a cut whose devices all reboot offline is reported too high](holdout_misreports_offline_reboots.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [A house that has only cooled is taken to be colder than it is](house_that_only_cooled_seems_colder.md)
 - [A hub gives back only the setpoint that it saw](hub_gives_back_only_what_it_saw.md)
