@@ -16,7 +16,6 @@ grid:
 `
 
 // Heat and batteries alone are promised about 1.1 kW a home on this evening.
-// The aim of no added overload is expected to fail: see journal/bugs/cars_add_overload_on_tight_streets.md.
 func TestFirstPlansForTanksAndCarsKeepALargerPromiseAlone(t *testing.T) {
 	t.Parallel()
 	result := requireAsRecorded(t, parse(t, withAppliances+`
@@ -24,7 +23,7 @@ run: {start: d1 14:00, end: d2 07:00}
 timeline:
 - {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 2.5}
 - {at: d1 16:50:20, do: kill_servers, which: all, restart_after_s: 86400}
-`), append(guardsBut("added_overload"), guard("added_overload").stillOver(0.5))...)
+`), everyGuard...)
 	if e := result.Events[0]; e.Admitted < 1.35 || *e.Firm < e.Admitted {
 		t.Errorf("%.2f kW a home was admitted and %.2f given, want 1.35 or more of each", e.Admitted, *e.Firm)
 	}
