@@ -130,7 +130,7 @@ No old guard's limit or arithmetic moved. The world of devices with firmware is 
 | `TestALargeEventIsSizedOnceForItsOfferAndTheRoundsAfterIt`, which is new | Its one cut is 5.4% out, where 3% was allowed. The 3% now applies to the sum of three cuts, which left each with no bound. Each is now held to 6% |
 | `TestAColdNightsCallTakesFewSimulations` | The deepest ask may take 20 simulations with its next round, for 18, since the check after bookings adds two. It takes 19. The two other asks had been loosened too, and have their old bounds again |
 | `TestACutThatCannotKeepItsMarginStillKeepsItsPromise`, which is new | It wanted 96% of a promise of 1.08 times the expected cut. It now wants 90% of 1.05 times, and gets 94%. The first form gets 92%, and fails. Without its fix it gets 29%, so it still catches that |
-| The records, made again on eb3b91d7 | `night-event` is recorded as failing `recovery`, and five scenarios `booked_peak`. Five tests now expect a failure: three of `booked_peak`, a morning cut at 104.3% of its peak, and first plans alone, with 1.75 transformers overloaded for 1. This row had no independent check |
+| The records, made again on eb3b91d7 | `night-event` is recorded as failing `recovery`, and five scenarios `booked_peak`. Five tests now expect a failure: three of `booked_peak`, a morning cut at 104.3% of its peak, and first plans alone, with 1.75 transformers overloaded for 1. So do three tests of reports, and one seed of the cluster simulation's orders. This row had no independent check |
 | Drawn nights with new targets | A freeze now comes at least 45 minutes after the last of them, as after any booking. No night tries a target in a freeze, and seeds with both play differently |
 | A live run's exports | One that breaks off is asked for up to ten times. So a live run no longer fails when a busy server cuts its answers short, and does not count how often |
 

@@ -65,6 +65,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel held preheated homes for hours, with room to spare](preheated_homes_held_with_room_to_spare.md)
 - [Preheated homes that read in whole degrees are underreported](preheated_whole_degree_homes_underreported.md)
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
+- [On a handful of homes, a raised target can be admitted for more than they draw](raised_target_passes_all_there_is.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
@@ -82,6 +83,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [With strips in every home, a report is slightly high](strips_report_is_slightly_high.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [Plans that took over from pickups passed the limit for comfort](take_over_passes_limit.md)
+- [Three reports that were within their limits no longer are](three_reports_are_further_out.md)
 - [A timed limit that has run out starts again after a cut](timed_battery_limit_starts_again.md)
 - [Baseboards on timed holds in light houses can give a third of their promise](timed_light_houses_fall_short.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
