@@ -42,9 +42,6 @@ func Decode(b []byte, v Coder) error {
 	return c.err
 }
 
-// Peek reads only the start of b. Whatever is damaged or missing reads as zero.
-func Peek(b []byte, read func(*Codec)) { read(&Codec{buf: b, reading: true}) }
-
 // Reading reports whether c fills values rather than writes them.
 func (c *Codec) Reading() bool { return c.reading }
 
