@@ -153,6 +153,9 @@ func (t *Timed) Hold() protocol.Hold {
 // Writing returns the newest plan that is not yet answered, or nil.
 func (t *Timed) Writing() *protocol.Plan { return t.memory.Writing.Plan }
 
+// AskTime has its reports ask the time until that is answered. The answer says what has been acknowledged.
+func (t *Timed) AskTime(timer protocol.Millis) { t.clock.nextAsk = min(t.clock.nextAsk, timer) }
+
 // Read takes a reading and reports true, unless it has had a later one.
 func (t *Timed) Read(r Reading) bool {
 	if r.At <= t.reading.At {

@@ -66,7 +66,18 @@ The removal is noted as an override, since that is the only note on which the di
 A look must not mistake a missing field for a thermostat with no hold, so any gap makes that thermostat garbled. A look that fails halves the company of its thermostats, which finds the one at fault in five tries.
 
 **OpenADR 2.0b.** An opt-in is the only read-back that the standard has, so its meaning must be agreed. Until it comes there is no view at all, and so no answer. One event for each distinct hold, with many targets, would be smaller, but a client answers for a whole event.
-Twins are not safe here: an event that is left out is cancelled, and a stale copy cannot know that it is stale.
+An event that is left out is cancelled, and a stale copy cannot know by itself that it is stale. These could tell it:
+
+| Witness | Why not, or why |
+|---|---|
+| The client, by a new `venID` or report request for each distribution | It is the only one that misses nothing. But it costs two more polls for each change, is lost as the client restarts, and is one more thing that each maker must agree to |
+| The dispatcher, by the newest version that it has issued | A bridge that was only down for a call would take itself for stale, and could then remove no hold |
+| The dispatcher, by sending each plan again to be listed | The event's id and modification number would have to follow from the plan, through restores too |
+| **The dispatcher, by the acknowledged hold** | Chosen. It comes with the time, which every bridge asks as it starts. The hold is compared and not the version, since a plan that needs no write has a version that the client never sees |
+
+The server remembers each hold that it has distributed until that hold's own end, so neither a late word nor an override makes it seem stale. What is left is a hold that the other bridge wrote and never acknowledged: writes stop a minute after the last offer, so that is at most its last minute.
+Nor does it wait for ever for a device that has been unenrolled, so a shard that is down can hide what was missed in that shard alone.
+The server at first went by its host's clock. It now has the dispatcher's, as the rest of the bridge does.
 
 EPRI's client library was built with three small fixes for its age, and run over mutual TLS against a real server and bridge. Its sample was changed only to use TLS, to offer the data points, and later to opt in.
 It registered, sent its readings, and took six events from a real call. While it opted out, none was acknowledged. Once it opted in to the repeats, all six were, and it started them on time with the right offset and length. The bridge was then killed and started again, and the event cancelled: all six ends were modified, and none was cancelled by omission. A cancellation of an event was not tried against it.

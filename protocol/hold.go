@@ -33,10 +33,11 @@ const (
 	FaultCloudGarbled                     // its answer cannot be read
 	FaultCloudUnknown                     // the account has no such thermostat
 	FaultCloudRejects                     // it refuses a hold, or stores another than was written
+	FaultCloudQuiet                       // it has said nothing of the thermostat, and the report is made only to ask the time
 )
 
 // InCloud reports whether it is one of those.
-func (f Fault) InCloud() bool { return FaultCloudDown <= f && f <= FaultCloudRejects }
+func (f Fault) InCloud() bool { return FaultCloudDown <= f && f <= FaultCloudQuiet }
 
 // Leeway says which holds a Timed thermostat can be given.
 type Leeway struct {
@@ -90,6 +91,12 @@ func (h Hold) Sets() Hold { return Hold{From: h.From, Until: h.Until, Offset: h.
 // Caps returns the caps that go with it, for a restart that draws so much and lasts until a minute.
 func (h Hold) Caps(restart Watts, until Minute) Schedule {
 	return Schedule{{h.From, 0}, {h.Until - EarlyRise, restart}, {until, Free}}
+}
+
+// Acknowledged is the newest plan that any bridge has acknowledged for a thermostat, and what that sets. It tells a bridge that its own record is stale.
+type Acknowledged struct {
+	Version Version `json:"version"`
+	Hold    Hold    `json:"hold,omitzero"`
 }
 
 // RunTime is a Timed thermostat's latest reading. A report's Indoor and Setpoint are from the same moment.

@@ -112,4 +112,6 @@ type Downlink struct {
 	Recorded uint32 `json:"recorded,omitempty"`
 	// AskPlan asks the device to send back the plan that it holds, which a restore from backup has lost.
 	AskPlan bool `json:"ask_plan,omitempty"`
+	// Acknowledged goes to a Timed thermostat with every Time, and in answer to a report that names an older plan.
+	Acknowledged Acknowledged `json:"acknowledged,omitzero"`
 }

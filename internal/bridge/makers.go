@@ -14,11 +14,11 @@ import (
 	"strings"
 	"time"
 
-	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/bridge/account"
 	"northmere.example/rebound/internal/bridge/driver"
 	"northmere.example/rebound/internal/bridge/ecobee"
 	"northmere.example/rebound/internal/bridge/vtn"
+	"northmere.example/rebound/protocol"
 )
 
 // maker is one way to reach a maker's cloud.
@@ -26,7 +26,14 @@ type maker interface {
 	// check and checkSecret say what is wrong with its own settings.
 	check(*Settings) error
 	checkSecret([]byte) error
-	open(Folder, *Settings, *time.Location, *slog.Logger) (driver.Driver, account.Limits, error)
+	open(Folder, *Settings, host) (driver.Driver, account.Limits, error)
+}
+
+// host is what a bridge lends its drivers. Now gives the dispatcher's time, or zero.
+type host struct {
+	zone *time.Location
+	now  func() protocol.Instant
+	log  *slog.Logger
 }
 
 // DriverNames lists the keys of makers.
@@ -56,9 +63,9 @@ func (byEcobee) checkSecret(secret []byte) error {
 	return err
 }
 
-func (byEcobee) open(f Folder, s *Settings, zone *time.Location, _ *slog.Logger) (driver.Driver, account.Limits, error) {
+func (byEcobee) open(f Folder, s *Settings, h host) (driver.Driver, account.Limits, error) {
 	limits := account.Limits{PerMinute: s.RequestsPerMin, AtOnce: cmp.Or(s.AtOnce, ecobee.AtOnce), Batch: ecobee.Batch, SurveyEvery: ecobee.SurveyEvery}
-	return ecobee.Open(ecobee.Config{URL: s.URL, Set: cmp.Or(s.Set, "/"), Thermostats: s.ids(), SecretPath: f.secretPath(), Zone: zone, StepF: s.StepF}), limits, nil
+	return ecobee.Open(ecobee.Config{URL: s.URL, Set: cmp.Or(s.Set, "/"), Thermostats: s.ids(), SecretPath: f.secretPath(), Zone: h.zone, StepF: s.StepF}), limits, nil
 }
 
 type byOpenADR struct{}
@@ -85,9 +92,9 @@ func (byOpenADR) checkSecret(secret []byte) error {
 	return nil
 }
 
-func (byOpenADR) open(f Folder, s *Settings, _ *time.Location, log *slog.Logger) (driver.Driver, account.Limits, error) {
+func (byOpenADR) open(f Folder, s *Settings, h host) (driver.Driver, account.Limits, error) {
 	limits := account.Limits{PerMinute: s.RequestsPerMin, AtOnce: 1, Batch: vtn.Batch, SurveyEvery: vtn.SurveyEvery}
-	config := vtn.Config{Listen: s.Listen, Client: [sha256.Size]byte(s.digest()), Resources: s.ids(), StatePath: f.path("events.json"), Now: clock.Clock{}.Now, Log: log}
+	config := vtn.Config{Listen: s.Listen, Client: [sha256.Size]byte(s.digest()), Resources: s.ids(), StatePath: f.path("events.json"), Now: h.now, Log: h.log}
 	secret, err := os.ReadFile(f.secretPath())
 	if err == nil {
 		config.Certificate, err = tls.X509KeyPair(secret, secret)

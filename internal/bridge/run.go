@@ -33,13 +33,14 @@ const (
 // ReportMessage is that of the debug line which has each report with news, as it is sent.
 const ReportMessage = "reporting"
 
-// running is an account. Its loop owns all but grants, inbox and stats.
+// running is an account. Its loop owns all but grants, inbox, stats and began.
 type running struct {
 	name        string
 	thermostats []Thermostat
 	grants      []atomic.Pointer[relay.Grant]
 	inbox       inbox
 	stats       atomic.Pointer[Stats]
+	began       atomic.Int64 // as the account gives it
 
 	log     *slog.Logger
 	clock   clock.Clock
@@ -88,7 +89,7 @@ func (b *Bridge) openAccount(folder Folder) (_ *running, err error) {
 		config.Members[i].Memory, err = r.store.load(t.Device)
 	}
 	if err == nil {
-		r.driver, config.Limits, err = makers[settings.Driver].open(folder, &settings, b.config.Zone, r.log)
+		r.driver, config.Limits, err = makers[settings.Driver].open(folder, &settings, host{b.config.Zone, r.now, r.log})
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), r.store.close())
@@ -99,6 +100,22 @@ func (b *Bridge) openAccount(folder Folder) (_ *running, err error) {
 }
 
 func (r *running) timer() protocol.Millis { return r.clock.Scaled(time.Since(r.started)) }
+
+// now returns the dispatcher's time, or zero until it has told any.
+func (r *running) now() protocol.Instant {
+	if began := protocol.Instant(r.began.Load()); began != 0 {
+		return began.Add(r.timer())
+	}
+	return 0
+}
+
+func (r *running) receive(timer protocol.Millis, d *delivery) {
+	r.account.Receive(timer, d.position, d.downlink)
+	r.began.Store(int64(r.account.Began()))
+	if f, forgets := r.driver.(driver.Forgetful); forgets && (d.downlink.Time != 0 || d.downlink.Acknowledged.Version != 0) {
+		f.Vouch(d.position, d.downlink.Acknowledged)
+	}
+}
 
 func (r *running) send(position int, report *protocol.Report, urgent bool) {
 	before := len(r.payloads)
@@ -127,7 +144,7 @@ func (r *running) run(ctx context.Context, upstream *relay.Client) error {
 		}
 		timer := r.timer()
 		for _, d := range r.inbox.take() {
-			r.account.Receive(timer, d.position, d.downlink)
+			r.receive(timer, &d)
 		}
 		r.account.Tick(timer)
 		var requests []*account.Request

@@ -77,7 +77,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [When a feeder drops out of a small event, the others make up too little](small_event_makes_up_too_little.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
-- [With OpenADR, a bridge that runs from a stale copy cancels newer holds](stale_openadr_bridge_cancels_holds.md)
 - [With whole-degree thermostats, a steered cut is misreported, and can be steered short](steered_cut_of_coarse_inverters_misreported.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
 - [With strips in every home, a report is slightly high](strips_report_is_slightly_high.md)
@@ -87,7 +86,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A timed limit that has run out starts again after a cut](timed_battery_limit_starts_again.md)
 - [Baseboards on timed holds in light houses can give a third of their promise](timed_light_houses_fall_short.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
-- [A timed hold that cannot be reached can take a room under 12 °C](unreachable_hold_passes_lowest_floor.md)
 - [One wave of plans can book a new peak that only the next wave mends](waves_book_a_peak.md)
 - [Another transformer's meter, or its history, adds false headroom until it is named](wrong_meter_adds_headroom_until_named.md)
 - [Meters that are all wrong alike scale sound devices' watts](wrong_meters_scale_sound_devices.md)
@@ -1137,6 +1135,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A spared home is counted in an earlier event](spared_home_counted_in_earlier_event.md)
 - [A leader whose memory was damaged could give its state to other servers](spoiled_leader_spreads_its_state.md)
 - [A stale running state hides a heater's draw](stale_idle_hides_heaters_draw.md)
+- [With OpenADR, a bridge that runs from a stale copy cancels newer holds](stale_openadr_bridge_cancels_holds.md)
 - [Registers that stood still hid the peak](stale_registers_hide_the_peak.md)
 - [A bridge's old state leaves a hold for good](stale_schedule_leaves_hold_for_good.md)
 - [An export that the client had given up on could pass for a whole one](stalled_export_passes_for_whole.md)
@@ -1305,3 +1304,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The ledger, events, protection and the judge each have a no-event peak](four_no_event_peaks.md)
 - [A home's record seemed to differ between servers](homes_record_seemed_to_differ_by_server.md)
 - [A small fleet's cut is reported 9 to 12% above its twins](small_fleet_reported_above_its_twins.md)
+- [A timed hold that cannot be reached can take a room under 12 °C](unreachable_hold_passes_lowest_floor.md)

@@ -55,6 +55,8 @@ type Account struct {
 	// turns counts the routine reports that have come due, in the order of the members.
 	turns  int64
 	report protocol.Report
+	// began is the dispatcher's time when the timer read zero, or zero until it has told any.
+	began protocol.Instant
 	queues
 	pace
 	health
@@ -72,6 +74,8 @@ type thermostat struct {
 	// online is as its cloud last said. It needs a look while the revision that was surveyed is not the one that was read.
 	online         bool
 	surveyed, read string
+	// doubted says that its driver waits for the dispatcher's word on it.
+	doubted bool
 	// busy says that an open request concerns it.
 	busy bool
 	waiting
@@ -113,8 +117,14 @@ func (a *Account) Receive(timer protocol.Millis, member int, d protocol.Downlink
 	if t.Receive(timer, &d) {
 		a.send(timer, t, true)
 	}
+	if now := t.Now(timer); d.Time != 0 && now != 0 {
+		a.began, t.doubted = now.Add(-timer), false
+	}
 	a.review(timer, t)
 }
+
+// Began returns the dispatcher's time at which the timer read zero. It is zero until the dispatcher has told the time.
+func (a *Account) Began() protocol.Instant { return a.began }
 
 // Tick makes the routine reports that have come due. A thermostat that is out of touch makes none, so that it counts as silent.
 func (a *Account) Tick(timer protocol.Millis) {
@@ -122,7 +132,7 @@ func (a *Account) Tick(timer protocol.Millis) {
 	due := int64(timer) * count / int64(ReportEvery)
 	for a.turns = max(a.turns, due-count); a.turns < due; a.turns++ {
 		t := &a.thermostats[a.turns%count]
-		if t.Step(timer); t.online || a.faultOf(timer, t) != 0 {
+		if t.Step(timer); t.online || t.doubted || a.faultOf(timer, t) != 0 {
 			a.send(timer, t, false)
 		}
 		a.review(timer, t)
@@ -132,7 +142,9 @@ func (a *Account) Tick(timer protocol.Millis) {
 func (a *Account) send(timer protocol.Millis, t *thermostat, urgent bool) {
 	const perMillisecond = 16
 	r := &a.report
-	*r = protocol.Report{}
+	if *r = (protocol.Report{}); t.doubted {
+		t.AskTime(timer)
+	}
 	t.FillReport(timer, r)
 	t.sequence = max(t.sequence+1, perMillisecond*uint64(a.config.Epoch.Add(timer)))
 	if r.Sequence, r.Leeway.Notice = t.sequence, a.notice(t.place); r.AskTime != 0 && r.AskTime != t.asked[0] {
@@ -140,6 +152,9 @@ func (a *Account) send(timer protocol.Millis, t *thermostat, urgent bool) {
 	}
 	if r.Fault == 0 {
 		r.Fault = a.faultOf(timer, t)
+	}
+	if r.Fault == 0 && t.doubted && !t.online {
+		r.Fault = protocol.FaultCloudQuiet
 	}
 	a.config.Send(t.member, r, urgent || r.AskTime != 0 || len(r.Notes) > 0)
 }

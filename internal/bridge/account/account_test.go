@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/bridge/account"
 	"northmere.example/rebound/protocol"
 )
 
@@ -237,12 +238,31 @@ func TestABridgeWithAnEmptyStoreSoonAnswersForAHoldThatItTakesBack(t *testing.T)
 	}
 }
 
-// This shows an open bug: see journal/bugs/unreachable_hold_passes_lowest_floor.md.
+// This is a limit that the manual states: see journal/bugs/unreachable_hold_passes_lowest_floor.md.
 func TestAHoldStillGoesUnderTheLowestFloorWhileItsCloudIsDown(t *testing.T) {
 	r, h := withOneHold(t, 8)
 	r.downUntil, h.setpoint = r.now.Add(minutes(120)), 1300
 	h.revision++
 	if r.run(minutes(60)); len(h.entries) == 0 || h.setpoint-h.entries[0].Hold.At(r.now.Minute()) >= protocol.LowestFloor {
-		t.Error("it now keeps the floor: close the bug")
+		t.Error("it now keeps the floor: take the limit out of the manual")
+	}
+}
+
+func TestADoubtedThermostatAsksTheTimeUntilItIsAnsweredAndNeverPassesForHeard(t *testing.T) {
+	var reports []protocol.Report
+	a := account.New(account.Config{
+		Limits: account.Limits{PerMinute: 60, AtOnce: 1, Batch: 1, SurveyEvery: protocol.Second}, Members: []account.Member{{Device: "a", Store: new(device.RAMStore)}},
+		Send: func(_ int, r *protocol.Report, _ bool) { reports = append(reports, *r) },
+	})
+	for _, timer := range []protocol.Millis{minutes(1), minutes(2)} {
+		a.Finish(timer, a.Next(timer), account.Reply{Shown: []account.Shown{{Doubted: true}}})
+		reports = nil
+		if a.Tick(timer); len(reports) != 1 || reports[0].AskTime == 0 || !reports[0].Fault.InCloud() {
+			t.Fatalf("it reports %+v", reports)
+		}
+		a.Receive(timer, 0, protocol.Downlink{Time: begins.Start().Add(timer), TimeEcho: reports[0].AskTime})
+		if a.Tick(timer + minutes(1)/2); len(reports) != 1 || a.Began() != begins.Start() {
+			t.Fatalf("it began at %d, and goes on to report %+v", a.Began(), reports[1:])
+		}
 	}
 }

@@ -25,6 +25,8 @@ type Shown struct {
 	Online bool
 	// Revision comes from a survey. It changes whenever a look would show anything new.
 	Revision string
+	// Doubted comes from a survey too, and asks for the dispatcher's word on what has been acknowledged.
+	Doubted bool
 	// View comes from a look, unless the cloud cannot yet tell which holds the thermostat has. Its Asked is not used.
 	View *device.View
 	// Readings are in order, and may repeat earlier ones.
@@ -151,7 +153,7 @@ func (a *Account) takeSurvey(timer protocol.Millis, shown []Shown) {
 		if s.Fault != 0 || !s.Online {
 			t.fault, t.read = s.Fault, ""
 		}
-		t.online, t.surveyed = s.Online && s.Fault == 0, "surveyed "+s.Revision
+		t.online, t.surveyed, t.doubted = s.Online && s.Fault == 0, "surveyed "+s.Revision, s.Doubted
 		a.review(timer, t)
 	}
 }

@@ -24,6 +24,12 @@ type Driver interface {
 	Close()
 }
 
+// Forgetful is a driver that cannot read holds back, and keeps its own record of them.
+type Forgetful interface {
+	// Vouch takes the dispatcher's word on a thermostat, which a survey asks for with Shown.Doubted. It may overlap any call.
+	Vouch(thermostat int, acknowledged protocol.Acknowledged)
+}
+
 // Failure is a request's error, with what it means. Any other error is taken as a cloud that is down, and may have acted.
 type Failure struct {
 	// Reply has no Shown.

@@ -22,12 +22,16 @@ const offerTime = protocol.OneMinute
 type state struct {
 	// Registration is empty until the client has registered.
 	Registration string `json:"registration,omitempty"`
-	// MuteUntil is when any event has ended that was distributed from a state which is lost.
+	// MuteUntil is when any event has ended that the client may have, and this state does not know.
 	MuteUntil protocol.Instant `json:"mute_until,omitempty"`
 	// Wanted has the reports to ask for, until the client has said that it will send them.
 	Wanted []wantedReport `json:"wanted,omitempty"`
 	// Events are by resource.
 	Events map[string][]*event `json:"events"`
+	// Told has, by resource, the holds that have lately been distributed.
+	Told map[string][]protocol.Hold `json:"told"`
+	// Lowest is by resource too. It is stored with the next change of anything else.
+	Lowest map[string]lowest `json:"lowest"`
 }
 
 type event struct {
@@ -49,7 +53,7 @@ type terms struct {
 }
 
 func (s *state) load(path string) error {
-	s.Events = map[string][]*event{}
+	s.Events, s.Told, s.Lowest = map[string][]*event{}, map[string][]protocol.Hold{}, map[string]lowest{}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -133,6 +137,7 @@ func (s *state) distribute(now protocol.Instant) (all []distributed) {
 		for _, e := range s.current(resource, now) {
 			if e.next != nil {
 				e.Told, e.next, e.Answered = e.next, nil, false
+				s.remember(resource, e.Told.Hold, now)
 			}
 			status := "far"
 			switch h := e.Told.Hold; {

@@ -126,25 +126,30 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 
 // take returns the answer to a message, or an HTTP status and its reason.
 func (s *Server) take(m *message, unreadable error) (*reply, int, error) {
-	now := s.config.Now()
+	now := s.now()
+	if now == 0 {
+		return nil, http.StatusServiceUnavailable, errors.New("the server has yet to be told the time; try again")
+	}
 	if s.garbled = nil; unreadable != nil {
 		s.garbled = fmt.Errorf("the client's message cannot be read: %w", unreadable)
 		return nil, http.StatusBadRequest, s.garbled
 	}
-	s.heardAt = now
+	if now.Sub(s.heardAt) >= silentAfter {
+		s.doubt()
+	}
+	if s.heardAt = now; m.XMLName.Local == "oadrRequestEvent" && s.state.Registration != "" && !s.mayDistribute(now) {
+		return nil, http.StatusServiceUnavailable, errors.New("the server may not know all your events; keep those that you have, and try again")
+	}
 	answer := &reply{name: "oadrResponse", Code: codeOK, Now: now, Request: m.RequestID, OwnRequest: rand.Text()}
 	if s.register(m, answer, now) {
 		s.converse(m, answer, now)
 	}
 	if answer.stores {
 		if err := durable.WriteTwice(s.config.StatePath, &s.state); err != nil {
-			s.heardAt = 0
+			s.heardAt = now.Add(-silentAfter)
 			s.config.Log.Error("could not save the events, so none is distributed", "error", err)
 			return nil, http.StatusServiceUnavailable, errors.New("the server cannot save its events")
 		}
-	}
-	if answer.name == "oadrDistributeEvent" && now < s.state.MuteUntil {
-		return nil, http.StatusServiceUnavailable, errors.New("the server has lost its events; keep those that you have")
 	}
 	return answer, 0, nil
 }
@@ -184,7 +189,7 @@ func (s *Server) converse(m *message, answer *reply, now protocol.Instant) {
 	}
 	switch m.XMLName.Local {
 	case "oadrPoll":
-		if s.state.hasNews(now, s.distributedAt) {
+		if s.mayDistribute(now) && s.state.hasNews(now, s.distributedAt) {
 			distribute()
 		} else if len(s.state.Wanted) > 0 {
 			answer.name, answer.Reports = "oadrCreateReport", s.state.Wanted

@@ -108,7 +108,34 @@ func (s *Server) takeReports(reports []report, now protocol.Instant) {
 	for _, x := range order {
 		r := &s.resources[x.position]
 		r.unreadable, r.revision = r.take(x, now), r.revision+1
+		if id := s.config.Resources[x.position]; r.unreadable == nil && len(r.last) > 0 {
+			s.state.Lowest[id] = s.state.Lowest[id].with(r.last[len(r.last)-1])
+		}
 	}
+}
+
+// lowest has a resource's lowest setpoint on each of its last days. OpenADR tells no schedule, and a week of setpoints shows one.
+type lowest struct {
+	Day       int64              `json:"day"`
+	Setpoints [8]protocol.CentiC `json:"setpoints"` // from that day back, or zero
+}
+
+func (l lowest) with(r device.Reading) lowest {
+	if passed := min(int64(r.At)/int64(24*protocol.Hour)-l.Day, int64(len(l.Setpoints))); passed > 0 {
+		copy(l.Setpoints[passed:], l.Setpoints[:])
+		clear(l.Setpoints[:passed])
+		l.Day = int64(r.At) / int64(24*protocol.Hour)
+	}
+	setpoint := max(r.Setpoint, 1)
+	l.Setpoints[0] = min(cmp.Or(l.Setpoints[0], setpoint), setpoint)
+	return l
+}
+
+func (l lowest) ofWeek() (least protocol.CentiC) {
+	for _, setpoint := range l.Setpoints {
+		least = min(cmp.Or(least, setpoint), cmp.Or(setpoint, least))
+	}
+	return least
 }
 
 func (r *readings) take(x *span, now protocol.Instant) error {

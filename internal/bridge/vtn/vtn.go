@@ -2,10 +2,11 @@
 // for that one client, by simple HTTP and polling. docs/bridge.md has what must be agreed with the maker.
 //
 // Each hold is an event for one resource, and moving its end modifies that event. The client takes an event that a distribution
-// leaves out as cancelled, so what has been distributed is stored first (events.go).
+// leaves out as cancelled, so what has been distributed is stored first (events.go), and checked with the dispatcher (stale.go).
 package vtn
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -47,8 +48,9 @@ type Config struct {
 	Resources []string
 	// StatePath is the file that has the registration and the events.
 	StatePath string
-	Now       func() protocol.Instant
-	Log       *slog.Logger
+	// Now gives zero until the time is known.
+	Now func() protocol.Instant
+	Log *slog.Logger
 }
 
 // Server implements driver.Driver.
@@ -66,17 +68,20 @@ type Server struct {
 	garbled error
 	// distributedAt is when it was last sent the events.
 	distributedAt protocol.Instant
+	inquiry
 }
 
 type resource struct {
 	// revision counts its changes.
 	revision int
+	// vouched says that the dispatcher has given its word on it in the present inquiry.
+	vouched bool
 	readings
 }
 
 // Open begins to listen.
 func Open(config Config) (*Server, error) {
-	s := &Server{config: config, resources: make([]resource, len(config.Resources)), positions: map[string]int{}, heardAt: config.Now()}
+	s := &Server{config: config, resources: make([]resource, len(config.Resources)), positions: map[string]int{}}
 	for i, id := range config.Resources {
 		s.positions[id] = i
 	}
@@ -115,11 +120,20 @@ func (s *Server) Close() {
 	defer s.mu.Unlock()
 }
 
+// now returns the time, or zero. The client's silence counts from when that was first known.
+func (s *Server) now() protocol.Instant {
+	now := s.config.Now()
+	s.heardAt = cmp.Or(s.heardAt, now)
+	return now
+}
+
 // failure returns why the client cannot be counted on, or nil.
 func (s *Server) failure(now protocol.Instant) error {
 	switch {
+	case now == 0:
+		return nil
 	case now < s.state.MuteUntil:
-		return driver.Refused(protocol.FaultCloudLogin, "the client is registered, and %s is lost; no events are distributed until %s, since that would cancel those that it has",
+		return driver.Refused(protocol.FaultCloudLogin, "%s is lost or stale, or a second bridge serves the client; no events are distributed until %s, since that would cancel those that it has",
 			s.config.StatePath, s.state.MuteUntil.Time().Format(time.RFC3339))
 	case now.Sub(s.heardAt) < silentAfter:
 		return nil
@@ -133,7 +147,7 @@ func (s *Server) failure(now protocol.Instant) error {
 func (s *Server) Survey(context.Context) ([]account.Shown, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now, shown := s.config.Now(), make([]account.Shown, len(s.resources))
+	now, shown := s.now(), make([]account.Shown, len(s.resources))
 	for i := range shown {
 		shown[i] = s.resources[i].survey(now)
 	}
@@ -142,25 +156,26 @@ func (s *Server) Survey(context.Context) ([]account.Shown, error) {
 
 func (r *resource) survey(now protocol.Instant) account.Shown {
 	if r.unreadable != nil {
-		return account.Shown{Fault: protocol.FaultCloudGarbled, Cause: r.unreadable}
+		return account.Shown{Fault: protocol.FaultCloudGarbled, Cause: r.unreadable, Doubted: !r.vouched}
 	}
-	return account.Shown{Online: len(r.last) > 0 && now.Sub(r.last[len(r.last)-1].At) < offlineAfter, Revision: strconv.Itoa(r.revision)}
+	return account.Shown{Online: len(r.last) > 0 && now.Sub(r.last[len(r.last)-1].At) < offlineAfter, Revision: strconv.Itoa(r.revision), Doubted: !r.vouched}
 }
 
 // Look implements driver.Driver.
 func (s *Server) Look(_ context.Context, thermostats []int) ([]account.Shown, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now, shown := s.config.Now(), make([]account.Shown, len(thermostats))
+	now, shown := s.now(), make([]account.Shown, len(thermostats))
 	for i, position := range thermostats {
 		r := &s.resources[position]
 		if shown[i] = r.survey(now); !shown[i].Online {
 			continue
 		}
 		shown[i].Readings = r.last
-		if entries, sure := s.state.entries(s.config.Resources[position], now); sure {
+		if entries, sure := s.state.entries(s.config.Resources[position], now); sure && s.mayDistribute(now) {
 			// No write waits for a thermostat that is away, since there is no view until the client has answered it.
 			shown[i].View = &device.View{Online: protocol.Hour, Entries: entries, Setpoint: r.last[len(r.last)-1].Setpoint}
+			shown[i].View.Lowest = s.state.Lowest[s.config.Resources[position]].ofWeek()
 		}
 	}
 	return shown, s.failure(now)
@@ -179,7 +194,7 @@ func (s *Server) Remove(_ context.Context, thermostat int, e device.Entry) error
 func (s *Server) change(do func(now protocol.Instant)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := s.config.Now()
+	now := s.now()
 	err := s.failure(now)
 	if err == nil {
 		do(now)

@@ -53,6 +53,8 @@ type maker struct {
 	config vtn.Config
 	http   *http.Client
 	now    atomic.Int64
+	// acknowledged is what the dispatcher has of the first thermostat.
+	acknowledged protocol.Acknowledged
 }
 
 func newMaker(t *testing.T) *maker {
@@ -66,6 +68,7 @@ func newMaker(t *testing.T) *maker {
 	t.Cleanup(func() { m.Close() })
 	m.send("oadrCreatePartyRegistration", "<requestID>&lt;1</requestID><oadrProfileName>2.0b</oadrProfileName>", "oadrCreatedPartyRegistration")
 	m.read("21.5")
+	m.vouch()
 	return m
 }
 
@@ -75,9 +78,19 @@ func (m *maker) clientWith(own tls.Certificate) *http.Client {
 	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}}}}
 }
 
-func (m *maker) restart() {
+func (m *maker) vouch() {
+	m.Vouch(0, m.acknowledged)
+	m.Vouch(1, protocol.Acknowledged{})
+}
+
+func (m *maker) reopen() {
 	m.Close()
 	m.Server = must(vtn.Open(m.config))
+}
+
+func (m *maker) restart() {
+	m.reopen()
+	m.vouch()
 }
 
 func (m *maker) pass(d protocol.Millis) { m.now.Add(int64(d)) }
@@ -125,10 +138,12 @@ func (m *maker) send(kind, body, want string) heard {
 }
 
 // read sends the last five minutes of both thermostats, with the first one's room as given.
-func (m *maker) read(indoor string) {
+func (m *maker) read(indoor string) { m.readAt(indoor, "21") }
+
+func (m *maker) readAt(indoor, setpoint string) {
 	text := "<oadrReport><intervals><interval><dtstart><date-time>" + m.config.Now().Add(-5*protocol.OneMinute).Time().Format(time.RFC3339) +
 		"</date-time></dtstart><duration><duration>PT5M</duration></duration>"
-	for point, value := range map[string]string{"a:indoor_c": indoor, "a:setpoint_c": "21", "a:main_s": "90", "b:indoor_c": "19", "b:setpoint_c": "20", "b:main_s": "0", "c:main_s": "0"} {
+	for point, value := range map[string]string{"a:indoor_c": indoor, "a:setpoint_c": setpoint, "a:main_s": "90", "b:indoor_c": "19", "b:setpoint_c": "20", "b:main_s": "0", "c:main_s": "0"} {
 		text += fmt.Sprintf("<oadrReportPayload><rID>%s</rID><payloadFloat><value>%s</value></payloadFloat></oadrReportPayload>", point, value)
 	}
 	m.send("oadrUpdateReport", text+"</interval></intervals></oadrReport>", "oadrUpdatedReport")
@@ -201,7 +216,9 @@ func TestAChangeThatIsNotPolledInTimeIsNeverSent(t *testing.T) {
 		t.Errorf("a silent client gave %v", err)
 	}
 	m.send("oadrPoll", "", "oadrResponse")
-	m.expect("when the client is back", 1)
+	m.expect("when the client is back", -1)
+	m.vouch()
+	m.expect("on the dispatcher's word", 1)
 	m.send("oadrCreateOpt", "<optID>1</optID><optType>optOut</optType><qualifiedEventID><eventID>"+id+"</eventID><modificationNumber>0</modificationNumber></qualifiedEventID>", "oadrCreatedOpt")
 	m.expect("after an override", 0)
 }
@@ -225,19 +242,98 @@ func TestAServerThatHasLostItsEventsCancelsNone(t *testing.T) {
 		t.Errorf("meanwhile a survey gave %v", err)
 	}
 	m.pass(25 * protocol.Hour)
+	m.send("oadrPoll", "", "oadrResponse")
+	m.vouch()
 	m.send("oadrRequestEvent", "", "oadrDistributeEvent")
 }
 
-// This shows an open bug: see journal/bugs/stale_openadr_bridge_cancels_holds.md.
-func TestAServerFromAStaleCopyStillLeavesNewerHoldsOut(t *testing.T) {
+// hold takes the first thermostat through a new version, up to its acknowledgement. With no end, its hold is removed.
+func (m *maker) hold(version protocol.Version, until protocol.Minute) {
+	if m.acknowledged = (protocol.Acknowledged{Version: version}); until == 0 {
+		must(0, m.Remove(m.Context(), 0, m.look()[0].View.Entries[0]))
+	} else {
+		m.write(version, until)
+		m.acknowledged.Hold = protocol.Hold{From: begins + 10, Until: begins + until, Offset: 150}
+	}
+	e := m.send("oadrPoll", "", "oadrDistributeEvent").Events[0]
+	m.optIn(e.ID, e.Number)
+}
+
+func TestAServerFromAStaleCopyDistributesNothingUntilWhatItMissedIsOver(t *testing.T) {
+	ends := []protocol.Minute{100, 60, 0} // a hold, its end moved, and its removal
+	for copied := range ends {
+		for reached := copied + 1; reached <= len(ends); reached++ {
+			m := newMaker(t)
+			var stale []byte
+			for i, until := range ends[:reached] {
+				if i == copied {
+					stale = must(os.ReadFile(m.config.StatePath))
+				}
+				m.hold(protocol.Version(i+1), until)
+			}
+			must(0, os.WriteFile(m.config.StatePath, stale, 0o600))
+			m.reopen()
+			m.send("oadrRequestEvent", "", "503 Service Unavailable")
+			if m.vouch(); copied > 0 || reached < len(ends) { // or else neither has a hold
+				m.send("oadrRequestEvent", "", "503 Service Unavailable")
+				if _, err := m.Survey(t.Context()); faultOf(err) != protocol.FaultCloudLogin {
+					t.Errorf("a copy from step %d of %d gave %v", copied, reached, err)
+				}
+			}
+			m.pass(105 * protocol.OneMinute)
+			m.send("oadrPoll", "", "oadrResponse")
+			m.vouch()
+			m.send("oadrRequestEvent", "", "oadrDistributeEvent")
+		}
+	}
+}
+
+func TestATwinThatTheClientTurnsToAsksTheDispatcherAgain(t *testing.T) {
 	m := newMaker(t)
-	stale := must(os.ReadFile(m.config.StatePath))
-	m.write(1, 100)
-	m.optIn(m.send("oadrPoll", "", "oadrDistributeEvent").Events[0].ID, 0)
-	must(0, os.WriteFile(m.config.StatePath, stale, 0o600))
+	m.pass(5 * protocol.OneMinute)
+	m.send("oadrRequestEvent", "", "503 Service Unavailable")
+	if shown := must(m.Survey(t.Context())); !shown[0].Doubted || !shown[1].Doubted {
+		t.Errorf("it asks nothing: %+v", shown)
+	}
+	m.acknowledged = protocol.Acknowledged{Version: 1, Hold: protocol.Hold{From: begins + 10, Until: begins + 100, Offset: 150}}
+	m.vouch()
+	m.send("oadrRequestEvent", "", "503 Service Unavailable")
+}
+
+func TestNoLateWordOrOverrideMakesAServerSeemStale(t *testing.T) {
+	m := newMaker(t)
+	m.hold(1, 100)
+	late := m.acknowledged
+	m.hold(2, 60)
 	m.restart()
-	if events := m.send("oadrRequestEvent", "", "oadrDistributeEvent").Events; len(events) > 0 {
-		t.Errorf("it sends %+v: close the bug", events)
+	m.Vouch(0, late)
+	id := m.send("oadrRequestEvent", "", "oadrDistributeEvent").Events[0].ID
+	m.send("oadrCreateOpt", "<optID>1</optID><optType>optOut</optType><qualifiedEventID><eventID>"+id+"</eventID></qualifiedEventID>", "oadrCreatedOpt")
+	m.restart()
+	m.send("oadrRequestEvent", "", "oadrDistributeEvent")
+}
+
+func TestADeviceThatTheDispatcherDoesNotKnowHoldsTheRestUpForAMinute(t *testing.T) {
+	m := newMaker(t)
+	m.reopen()
+	m.Vouch(0, protocol.Acknowledged{})
+	m.pass(40 * protocol.Second)
+	m.send("oadrRequestEvent", "", "503 Service Unavailable")
+	m.pass(20 * protocol.Second)
+	m.send("oadrRequestEvent", "", "oadrDistributeEvent")
+}
+
+func TestAWeeksLowestSetpointStandsForTheSchedule(t *testing.T) {
+	m := newMaker(t)
+	m.pass(5 * protocol.OneMinute)
+	m.readAt("20", "13")
+	for _, want := range []protocol.CentiC{1300, 1300, 1300, 1300, 1300, 1300, 1300, 2100} {
+		m.send("oadrCreatedReport", "", "oadrResponse") // any change stores it
+		m.pass(24 * protocol.Hour)
+		m.restart()
+		if m.read("21"); m.look()[0].View.Lowest != want {
+			t.Fatalf("it shows %+v, and not %d", m.look()[0].View, want)
+		}
 	}
 }
 

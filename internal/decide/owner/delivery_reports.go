@@ -132,6 +132,11 @@ func (o *Owner) answer(slot grid.Slot, c *contact, r *protocol.Report) {
 	} else if r.At == 0 {
 		reply.TimeEcho = r.AskTime // with no time, so that it stops holding back its undated notes
 	}
+	if a := o.state.Account(slot); r.Abilities.Has(protocol.Timed) && a != nil && (reply.Time != 0 || r.Held < a.Held) {
+		if reply.Acknowledged.Version = a.Held; a.Acknowledged() != nil {
+			reply.Acknowledged.Hold = a.Acknowledged().Hold.Sets()
+		}
+	}
 	reply.Plan = o.planFor(c, r)
 	if d.UnsureUntil != 0 && !o.predatesRestore(slot, r) && !o.state.Learns(slot, r.Held, r.Declined) {
 		reply.AskPlan = o.pursueLostPlan(slot, c, r)

@@ -96,3 +96,15 @@ func TestOptOutsEndTimedHoldsOnlyAsThereIsRoomToCatchUp(t *testing.T) {
 		t.Errorf("they draw %d W, and %d have holds", load, r.withHolds(r.homes...))
 	}
 }
+
+func TestABridgeThatIsBehindOrAsksTheTimeIsToldWhatWasAcknowledged(t *testing.T) {
+	r := newHeldStreet(t, 1)
+	h := r.homes[0]
+	want := protocol.Acknowledged{Version: h.heater.Held(), Hold: h.heater.Plan().Hold}
+	for _, report := range []protocol.Report{{Abilities: protocol.Timed}, {Abilities: protocol.Timed, Held: want.Version, AskTime: 1}} {
+		r.owner.Report(r.now, r.slot(h), &report)
+		if sent := r.owner.Take().Downlinks; len(sent) != 1 || sent[0].Acknowledged != want {
+			t.Errorf("%+v was answered with %+v", report, sent)
+		}
+	}
+}

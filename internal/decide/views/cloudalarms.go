@@ -20,9 +20,9 @@ var cloudFaults = map[protocol.Fault]struct{ code, cause string }{
 
 // cloudAlarms has one for each cause, since one outage can take a whole fleet.
 func (r *Reader) cloudAlarms() (alarms []schema.Alarm) {
-	var raised [protocol.FaultCloudRejects + 1]bool
+	var raised [protocol.FaultCloudQuiet + 1]bool
 	for slot := range grid.Slot(len(r.state.Devices)) {
-		if fault := r.owner.Fault(slot); fault.InCloud() && !raised[fault] && r.state.Account(slot) != nil {
+		if fault := r.owner.Fault(slot); fault.InCloud() && fault != protocol.FaultCloudQuiet && !raised[fault] && r.state.Account(slot) != nil {
 			raised[fault] = true
 			f := cloudFaults[fault]
 			alarms = append(alarms, schema.Alarm{
