@@ -29,7 +29,25 @@ Ten homes give an hour's cut, for 7.9 kWh on the right time. The wrong time last
 
 A save that the present one follows on from is never weighed, or it would undo a later override or correction.
 
-## What is left
+## A cut that no save has
 
-If a cut runs while devices report to a cluster that is hours behind them, [no save](bugs/cut_on_time_set_back_is_mismeasured.md) has it right: it paid from 0.4 to 14.5 kWh, much as before, and in one case 1.8 where it had been 5.6.
-Servers never take such a time by themselves, since it is earlier than their record. It takes an administrator's `set-time`, left standing through the cut.
+If a cut runs while devices report to a cluster on another time, [no save](bugs/cut_on_time_set_back_is_mismeasured.md) has it right. Devices take the new time whenever they next ask, so each may make the cut whole, in part, twice or never.
+
+The sweep has 72 cases: the time goes wrong before, in or after the cut, by -180, -90, -30 or 90 minutes, for 15, 100 or 220, with devices that keep the right time or take the wrong one. Pay is wrong if it is 15% from what homes gave by either clock that they followed.
+
+| Option | Result |
+|---|---|
+| Weigh the saves, and no more | Wrong in 19 |
+| Book nothing for a device that is 20 minutes ahead | Paid 0 to 10.8 kWh for 7.9 to 8.5, in an earlier sweep. An owner on that time has no save to go on from, and its fresh entries then win the weighing |
+| Adopt the later save at once | No better, and it unpaid a cut that truly ran on the earlier time |
+| Fill the gap from energy totals, as for silent devices | Not built. That takes the plan to have been followed, which is what is in doubt |
+| Hold every cut that a leap passes over | Not built. The log cannot tell that from an outage of the servers, which is measured well |
+| **Hold a cut that has lain between the servers' time and most devices', unless some save watched it** | Chosen. Wrong in none. It holds 27, so 8 that had been paid rightly now need a ruling |
+
+The devices' clocks are what tells a leap from an outage. One report from the future is believed, but a clock is only behind once its reports have kept their age for three minutes, since a backlog looks alike.
+
+What is held is the promise, and not the measured figure. That was as low as 0.4 kWh for 8, and a ruling may pay at most four times what is held. The answers are those for lost plans, so one ruling settles an event that has both doubts, and its report has one share.
+
+Two cases were still wrong at first. A leap over a cut's last 19 minutes counted as a short gap, which totals fill well only if the time really passed. And a cut that was long over lost a third of its pay: devices that came back on the earlier time seemed to have been frozen in it.
+
+I had taken the fault for one of setting the time back. A time that is set ahead paid 5 to 8 kWh for a cut that nobody made.

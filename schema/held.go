@@ -12,6 +12,7 @@ type Doubt string
 // The doubts.
 const (
 	DoubtLostPlans  Doubt = "lost_plans"
+	DoubtWrongTime  Doubt = "wrong_time"
 	DoubtTwinMeters Doubt = "twin_meters"
 )
 
@@ -28,7 +29,7 @@ const (
 
 // Question is a doubt as it is put to an operator. With Yes the kWh that are held are paid, and with No they are not.
 type Question struct {
-	Doubt Doubt  `json:"doubt" enum:"lost_plans,twin_meters"`
+	Doubt Doubt  `json:"doubt" enum:"lost_plans,wrong_time,twin_meters"`
 	Text  string `json:"question"`
 	Yes   Answer `json:"pays" enum:"made,two_meters" doc:"The answer that pays what is held."`
 	No    Answer `json:"drops" enum:"cancelled,one_meter" doc:"The answer that does not."`
@@ -39,16 +40,22 @@ type Question struct {
 // Questions has every doubt. To hold rows for another, add it here and have package settle say what is at stake.
 var Questions = []Question{
 	{DoubtLostPlans, "A restore lost these homes' plans. Was the cut made, or had it been cancelled or moved?", AnswerMade, AnswerCancelled, false},
+	{DoubtWrongTime, "The servers and most devices disagreed on the time, so nothing measured this cut. Was it made?", AnswerMade, AnswerCancelled, false},
 	{DoubtTwinMeters, "Heat pumps in each of these homes report the same room and the same watts. Has each its own meter, or do they share one?", AnswerTwoMeters, AnswerOneMeter, true},
 }
 
-// Question returns the one that an answer is to, and whether there is one.
+// Question returns the first that an answer is to, and whether there is one.
 func (a Answer) Question() (Question, bool) {
 	i := slices.IndexFunc(Questions, func(q Question) bool { return a == q.Yes || a == q.No })
 	if i < 0 {
 		return Question{}, false
 	}
 	return Questions[i], true
+}
+
+// Settles reports whether an answer is to a doubt. One ruling settles all that have the same answers.
+func (a Answer) Settles(doubt Doubt) bool {
+	return slices.ContainsFunc(Questions, func(q Question) bool { return q.Doubt == doubt && (a == q.Yes || a == q.No) })
 }
 
 // HeldRows adds up an event's rows that are held for one doubt.

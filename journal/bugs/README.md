@@ -13,7 +13,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
-- [A cut that runs while the time is set hours back is measured wrongly](cut_on_time_set_back_is_mismeasured.md)
 - [A hub that dies in a cut ends a battery's lasting limit](dead_hub_erases_owners_limit.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [A derating in the cut can leave an event over a tenth short](derating_leaves_event_short.md)
@@ -297,6 +296,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A server that was cut off held a call for a minute](cut_off_server_holds_call.md)
 - [A server that was cut off gave a removed admin new credentials](cut_off_server_obeys_removed_admin.md)
 - [A cut-off server undid a gateway's rotation](cut_off_server_undoes_gateways_rotation.md)
+- [A cut that ran while the time was set wrongly was measured wrongly](cut_on_time_set_back_is_mismeasured.md)
 - [A cut could give far more than was asked](cuts_overshoot_their_asks.md)
 - [After a correction by daily files, the houses could no longer be corrected](daily_corrections_never_reach_houses.md)
 - [A meter's history that came in daily files was never judged](daily_meter_files_never_judged.md)

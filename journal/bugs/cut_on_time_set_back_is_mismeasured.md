@@ -1,8 +1,8 @@
-# A cut that runs while the time is set hours back is measured wrongly
+# A cut that ran while the time was set wrongly was measured wrongly
 
-- **Status:** open
+- **Status:** fixed, from format 7
 - **Found by:** a sweep of wrong times, made to check [the weighing of saves](../pay-across-leaps.md)
-- **How it showed:** The time was set 90 or 180 minutes back before or during a cut, and left so for 100 or 220 minutes. Devices kept the right time and went on reporting. Homes that gave 7.9 kWh were paid from 0.4 to 14.5.
+- **How it showed:** The time was set 30 to 180 minutes back, or 90 ahead, before or during a cut. Homes that kept the right time gave about 8 kWh, and were paid from 0.4 to 14.5. Homes that took the wrong one never made the cut, and were paid up to 16.5.
 - **Cause:** An administrator's word overrules the devices, so their energy is booked to the wrong minutes, and no save has the right ones.
-- **Tried:** Weighing the saves, which mends only the minutes from before the time went wrong. Booking nothing for a device that is 20 minutes ahead of a time that was put back paid 0 to 10.8 kWh for 7.9 to 8.5, since an owner on that time has no save to go on from, and its fresh entries then win the weighing. Adopting the later save at once did no better, and unpaid a cut that truly ran on the earlier time.
-- **Test:** `TestACutThatRunsWhileTheTimeIsSetBackIsStillMeasuredWrongly` in internal/decide/owner expects the loss
+- **Fix:** A cut that has lain between the servers' time and the devices', and that no save watched, is [held for a ruling](../pay-across-leaps.md#a-cut-that-no-save-has).
+- **Tests:** `TestACutOnAWrongTimeIsMeasuredRightlyOrHeld` and `TestACutThatAWrongTimeSkippedIsStillHeldInTheRecord` in internal/decide/owner

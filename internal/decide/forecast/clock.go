@@ -33,6 +33,14 @@ func (k *timekeeping) watch(r *protocol.Report, now protocol.Instant) {
 	}
 }
 
+// clockAhead believes one report that is from the future. One from the past may only have been held up.
+func (d *device) clockAhead() protocol.Millis {
+	if ahead := d.said.Sub(d.heard); d.said != 0 && ahead >= fastClock {
+		return ahead
+	}
+	return min(-d.clock.off, 0)
+}
+
 // TrustClock says whether the times given to Observe are good enough to judge devices' clocks by.
 func (m *Models) TrustClock(trusted bool) { m.clockInDoubt = !trusted }
 

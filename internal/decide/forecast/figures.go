@@ -54,7 +54,8 @@ func (d *device) watchStillness(r *protocol.Report, at protocol.Instant, during 
 		}
 		return
 	}
-	if stood := at.Sub(from) - during; from != 0 && stood >= shortest && (rise > 0 || rise == 0 && s.flowing == steadyFlow) {
+	// A report that is no later than the last is on a clock that was put back, and cannot say for how long.
+	if stood := at.Sub(from) - during; from != 0 && during > 0 && stood >= shortest && (rise > 0 || rise == 0 && s.flowing == steadyFlow) {
 		most := d.most()
 		slack := most*hours(during+SilentAfter) + 2*s.step
 		if s.step > most*hours(SilentAfter) { // one that moves by the hour has no usual step

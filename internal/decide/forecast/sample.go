@@ -92,6 +92,8 @@ type Sample struct {
 	// Abilities are as it last declared. Started is when it or its hub last did start, or zero if it does not say.
 	Abilities protocol.Abilities
 	Started   protocol.Instant
+	// ClockAhead is how far its clock is ahead of the dispatcher's, or below zero behind it. It is zero unless that is by minutes.
+	ClockAhead protocol.Millis
 }
 
 // House is the state of a heater's house at its last report. The zero value means that it is not known.
@@ -244,7 +246,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	t := d.transformer
 	sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.Kind.Supplies()
 	sample.Device, sample.Home, sample.First, sample.Waits = d.id, d.home, d.first, d.appliance != nil
-	sample.Kind = d.nameplate.Kind
+	sample.Kind, sample.ClockAhead = d.nameplate.Kind, d.clockAhead()
 	sample.Rated, sample.Most = protocol.Watts(d.fullCap(d.unit.stripsOnly)), protocol.Watts(d.most())
 	sample.Running = min(cmp.Or(d.unit.ran, d.plant.Rated), d.plant.Rated)
 	sample.Normal, sample.Luck = d.baseline(m.swept.Start())

@@ -1,11 +1,15 @@
 package owner_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // restartWrongBy starts an owner on a time that is so far ahead of the homes', or on the right one.
@@ -107,18 +111,108 @@ func TestASlowTimeThatBeginsInACutLosesLittleOfASilentFleetsPay(t *testing.T) {
 	}
 }
 
-// Expected to fail, as an open bug: see journal/bugs/cut_on_time_set_back_is_mismeasured.md.
-func TestACutThatRunsWhileTheTimeIsSetBackIsStillMeasuredWrongly(t *testing.T) {
+// heldForTime returns what an event pays, and what it holds because the time was wrong. Its report must say the same.
+func (r *rig) heldForTime(event protocol.EventID) (paid, held float64) {
+	r.Helper()
+	for _, row := range r.view(owner.Query{Settlement: event}).Settlement {
+		if paid += row.ReductionKWh; row.HeldFor == schema.DoubtWrongTime {
+			held += row.HeldKWh
+		}
+	}
+	if report := r.view(owner.Query{Reduction: &owner.ReductionQuery{Event: event}}).Reduction; math.Abs(report.HeldKWh-held) > 0.01 || held > 0 && math.Abs(report.CutKWh) > 0.01 {
+		r.Errorf("the rows hold %.2f kWh, and the report holds %.2f and gives %.2f", held, report.HeldKWh, report.CutKWh)
+	}
+	return paid, held
+}
+
+// The cut is of minutes 10 to 70. Homes that are deaf keep the right time, and the others take the wrong one when they next ask.
+func TestACutOnAWrongTimeIsMeasuredRightlyOrHeld(t *testing.T) {
+	short.Skip(t)
+	for _, deaf := range []bool{true, false} {
+		for _, at := range []int{5, 40, 90} {
+			for _, by := range []protocol.Millis{-180, -90, -30, 90} {
+				for _, lasting := range []int{15, 100, 220} {
+					t.Run(fmt.Sprintf("deaf %v, at %d, by %d, for %d", deaf, at, by, lasting), func(t *testing.T) {
+						t.Parallel()
+						checkCutOnWrongTime(t, deaf, at, by*protocol.OneMinute, lasting)
+					})
+				}
+			}
+		}
+	}
+}
+
+func checkCutOnWrongTime(t *testing.T, deaf bool, at int, by protocol.Millis, lasting int) {
+	const promised = 6 // kWh
+	r := newRig(t, 1, 10)
+	r.run(60)
+	from := r.minute(10)
+	r.admit(1, 10, 60, 600)
+	// Homes that take the wrong time may make the cut by that too, and either may be paid.
+	var gaveByRight, gaveByServers [60]float64
+	run := func(minutes int) {
+		for range minutes {
+			servers, right, gave := r.minute(0)-from, r.now.Add(-r.wrongBy).Minute()-from, 10*meanKW/60
+			r.each(func(h *home) { gave += h.drawn / 1000 })
+			r.run(1)
+			r.each(func(h *home) { gave -= h.drawn / 1000 })
+			if 0 <= right && right < 60 {
+				gaveByRight[right] = gave
+			}
+			if 0 <= servers && servers < 60 {
+				gaveByServers[servers] = gave
+			}
+		}
+	}
+	run(at)
+	r.each(func(h *home) { h.deaf = deaf })
+	r.restartWrongBy(by)
+	run(lasting)
+	r.restartWrongBy(0)
+	cutOff(r.homes, false)
+	run(80)
+	r.failOver()
+	run(5)
+	var right, wrong float64
+	for m := range 60 {
+		right, wrong = right+gaveByRight[m], wrong+gaveByServers[m]
+	}
+	paid, held := r.heldForTime(1)
+	t.Logf("it pays %.1f kWh and holds %.1f. Homes gave %.1f by the right time, and %.1f by the servers'", paid, held, right, wrong)
+	near := func(gave float64) bool { return math.Abs(paid-gave) < 0.15*gave }
+	switch {
+	case held == 0 && !near(right) && (deaf || !near(wrong)):
+		t.Error("the pay is wrong")
+	case held > 0 && (math.Abs(paid) > 0.01 || math.Abs(held-promised) > 0.01):
+		t.Error("it should hold its promise, and pay nothing")
+	case held > 0 && at > 70:
+		t.Error("it is held, though its cut was over before the time went wrong")
+	}
+}
+
+func TestACutThatAWrongTimeSkippedIsStillHeldInTheRecord(t *testing.T) {
+	short.Skip(t)
 	r := newRig(t, 1, 10)
 	r.run(60)
 	r.admit(1, 10, 60, 600)
-	r.run(5)
-	r.each(func(h *home) { h.deaf = true })
-	r.restartWrongBy(-90 * protocol.OneMinute)
+	r.restartWrongBy(90 * protocol.OneMinute)
 	r.run(220)
 	r.restartWrongBy(0)
-	cutOff(r.homes, false)
-	if r.run(80); r.paidFor(1) > 6 {
-		t.Error("the fault is mended: take it out of docs/known-issues.md")
+	r.run(11 * 60)
+	book, err := owner.OpenArchive(r.follower.Select(1, "", ""), r.record.scan)
+	if err != nil {
+		t.Fatal(err)
+	}
+	rows, _ := book.Settlements(1, nil)
+	var ifMade float64
+	for _, row := range rows {
+		if row.HeldFor != schema.DoubtWrongTime || math.Abs(row.ReductionKWh) > 0.001 || !schema.AnswerMade.Settles(row.HeldFor) {
+			t.Errorf("%+v", row)
+		}
+		settle.Release(&row, schema.AnswerMade, 1)
+		ifMade += row.ReductionKWh
+	}
+	if math.Abs(ifMade-6) > 0.01 {
+		t.Errorf("a ruling pays %.2f kWh, for a promise of 6", ifMade)
 	}
 }

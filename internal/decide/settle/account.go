@@ -36,7 +36,8 @@ type account struct {
 	// weighed has the checksums of the saves from before leaps that it follows on from, or has been weighed against.
 	weighed []uint32 `wire:"740,since7"`
 	// leapt says that the time has leapt forward past its start. If the clocks were wrong, that gap looks like a great reduction.
-	leapt bool `wire:"741,since7"`
+	leapt  bool   `wire:"741,since7"`
+	timing timing `wire:"742,since7"`
 	// evidenced says that it was concluded with what each row rests on.
 	evidenced bool `wire:"3400,since7"`
 	// meters is in order of home.
@@ -55,7 +56,7 @@ type totals struct {
 	unconfirmed float64 `wire:"3,float32"`          // the part of baseline less actual that is an estimate
 	variance    float64 `wire:"4,float32"`          // of the baseline in one minute, from causes that differ from home to home
 	elsewhere   float64 `wire:"5,float32"`          // the part of baseline less actual that belongs to other events
-	held        float64 `wire:"720,since7,float32"` // the part of the reduction that rests on plans which a restore lost
+	held        float64 `wire:"720,since7,float32"` // the part of the reduction that rests on plans which a restore lost, or is mistimed
 }
 
 func (t totals) reduction() float64 { return t.baseline - t.actual - t.elsewhere }
@@ -96,7 +97,7 @@ func (a *account) covers(transformer string) bool {
 // clone copies the totals, so that estimates can be added to them.
 func (a *account) clone() *account {
 	c := &account{Event: a.Event, load: a.load, doubt: a.doubt, meters: a.meters, minutes: slices.Clone(a.minutes), byName: make(map[string]*transformerTotals, len(a.byName))}
-	c.sample, c.compared = a.sample, a.compared.clone()
+	c.sample, c.compared, c.timing, c.leapt = a.sample, a.compared.clone(), a.timing, a.leapt
 	for _, t := range a.transformers {
 		own := *t
 		own.blocks = slices.Clone(t.blocks)

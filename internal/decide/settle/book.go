@@ -97,6 +97,7 @@ type Book struct {
 	// unproven is how much of now may not have passed.
 	unproven   protocol.Millis
 	leftBehind []leftBehind
+	clocks     clocks // in the last minute
 }
 
 // Source is where a Book gets readings and baselines. A *forecast.Models is one.
@@ -217,14 +218,18 @@ func (b *Book) Tick(now protocol.Instant, held forecast.Held) {
 		return
 	}
 	var booked []*sheet
+	b.clocks = clocks{}
 	for _, s := range b.sheets {
 		since := s.through
 		if s.through = b.now.Minute(); slices.ContainsFunc(s.accounts, func(a *account) bool { return !a.final }) {
 			s.noteLeap(since)
 			b.tickSheet(s, since, held)
-			b.weighLeftBehind(s)
 			booked = append(booked, s)
 		}
+	}
+	for _, s := range booked {
+		s.noteClocks(b.clocks.ahead())
+		b.weighLeftBehind(s)
 	}
 	// A home that has moved is settled with its old section before that can be final.
 	for _, s := range booked {
@@ -265,6 +270,7 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 	var summed bool
 	undated := slices.ContainsFunc(s.accounts, func(a *account) bool { return a.Undated })
 	b.source.Samples(s.feeder, func(sample *forecast.Sample) {
+		b.clocks.add(sample, b.now)
 		facts := b.roll.Facts(sample.Slot)
 		if facts.Retired != 0 && !b.hasOpenStay(s, sample.Slot, &facts) {
 			return

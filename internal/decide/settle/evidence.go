@@ -127,6 +127,10 @@ func (s *sheet) weigh(d *draft, until protocol.Instant) {
 	if a.End <= a.Start || until <= a.Start.Start() {
 		return
 	}
+	if a.mistimed() {
+		s.holdAsPromised(d, until)
+		return
+	}
 	w.allowForWrongMaps()
 	metered := w.meteredHomes()
 	for _, e := range s.entries {

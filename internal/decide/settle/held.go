@@ -28,6 +28,8 @@ func (p *poster) doubts(event protocol.EventID, m protocol.Minute) bool {
 func (r *row) stake(a *account) (doubt schema.Doubt, less, more float64) {
 	switch {
 	case !a.Holds:
+	case a.mistimed():
+		return schema.DoubtWrongTime, float64(r.held) / perKWh, 0
 	case r.presumed:
 		return schema.DoubtLostPlans, float64(r.baseline-r.actual-r.elsewhere) / perKWh, 0
 	case r.held != 0:
@@ -78,7 +80,7 @@ func Release(row *schema.Settlement, answer schema.Answer, share float64) {
 	row.ReductionKWh, row.HeldFor, row.HeldKWh, row.Ruling = row.ReductionKWh+paid, "", 0, answer
 }
 
-// ReleaseReport is Release for a whole report. Only lost plans are held out of one.
+// ReleaseReport is Release for a whole report. Only a cut that may not have been made is held out of one.
 func ReleaseReport(r *schema.Reduction, share float64) {
 	r.Points, r.Parts = slices.Clone(r.Points), slices.Clone(r.Parts)
 	for i := range r.Points {

@@ -47,7 +47,8 @@ func (b *Book) RestoreAmong(chosen []byte, saves [][]byte) error {
 func (s *sheet) noteLeap(since protocol.Minute) {
 	const leap = 60
 	for _, a := range s.accounts {
-		a.leapt = a.leapt || s.through-since > leap && s.through > a.Start
+		a.leapt = a.leapt || !a.final && s.through-since > leap && s.through > a.Start
+		a.noteUnwatched(since+1, s.through)
 	}
 }
 
@@ -59,13 +60,17 @@ func (b *Book) weighLeftBehind(s *sheet) {
 		}
 		old.accounts = slices.DeleteFunc(old.accounts, func(theirs *account) bool {
 			a := s.account(theirs.ID)
-			if a == nil || a.final || theirs.leapt || slices.Contains(a.weighed, old.id) {
+			if a == nil || a.final || slices.Contains(a.weighed, old.id) {
+				return true
+			}
+			if a.timing.contested = a.timing.contested || theirs.timing.contested; theirs.leapt {
 				return true
 			}
 			if s.through < a.End {
 				return false
 			}
-			if cut := a.End - a.Start; theirs.confirmedIn(cut) > max(0, a.confirmedIn(cut)) {
+			theirs.End = a.End
+			if theirs.noteUnwatched(old.through, a.End); theirs.knowsMore(a) {
 				b.adopt(s, a, old.sheet, theirs)
 			}
 			a.weighed, s.unsaved = append(a.weighed, old.id), true
@@ -73,6 +78,15 @@ func (b *Book) weighLeftBehind(s *sheet) {
 		})
 	}
 	b.leftBehind = slices.DeleteFunc(b.leftBehind, func(old leftBehind) bool { return len(old.accounts) == 0 })
+}
+
+// knowsMore reports whether an account from another save should take the place of the book's.
+func (a *account) knowsMore(than *account) bool {
+	if than.timing.contested && a.watched() != than.watched() {
+		return a.watched()
+	}
+	cut := than.End - than.Start
+	return a.confirmedIn(cut) > max(0, than.confirmedIn(cut))
 }
 
 // confirmedIn returns the watt-minutes that devices have reported giving in the account's first minutes.
@@ -87,7 +101,7 @@ func (a *account) confirmedIn(minutes protocol.Minute) (given float64) {
 func (b *Book) adopt(s *sheet, a *account, old *sheet, theirs *account) {
 	a.minutes, a.transformers, a.byName = theirs.minutes, theirs.transformers, theirs.byName
 	a.load, a.doubt, a.bystanders, a.leapt = theirs.load, theirs.doubt, theirs.bystanders, false
-	a.weighed = append(a.weighed, theirs.weighed...)
+	a.weighed, a.timing.unwatched = append(a.weighed, theirs.weighed...), theirs.timing.unwatched
 	stays := map[grid.Slot][]*entry{}
 	for _, e := range s.entries {
 		e.rows = slices.DeleteFunc(e.rows, func(r row) bool { return r.event == a.ID })

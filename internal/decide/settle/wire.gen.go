@@ -27,6 +27,7 @@ func WireMessages() []wire.Message {
 		new(sample),
 		new(sampled),
 		new(sheet),
+		new(timing),
 		new(totals),
 		new(trace),
 		new(transformerTotals),
@@ -244,6 +245,13 @@ func (m *account) WriteWire(w *wire.Writer) {
 			w.Bool(741, bool(m.leapt))
 		}
 	}
+	if w.Has(7) {
+		{
+			at := w.Enter(742)
+			m.timing.WriteWire(w)
+			w.Leave(742, at)
+		}
+	}
 	if w.Has(5) {
 		{
 			at := w.Enter(840)
@@ -371,6 +379,10 @@ func (m *account) ReadWire(r *wire.Reader) {
 			}
 		case 741:
 			wire.ReadBool(r, &m.leapt)
+		case 742:
+			end := r.Enter()
+			m.timing.ReadWire(r)
+			r.Leave(end)
 		case 840:
 			end := r.Enter()
 			m.doubt.ReadWire(r)
@@ -418,6 +430,7 @@ func (m *account) ClearWire() {
 	wire.Zero(&m.missed)
 	wire.Zero(&m.weighed)
 	wire.Zero(&m.leapt)
+	m.timing.ClearWire()
 	m.doubt.ClearWire()
 	wire.Zero(&m.byCut)
 	m.bystanders.ClearWire()
@@ -1668,6 +1681,36 @@ func (m *sheet) ClearWire() {
 	wire.Zero(&m.accounts)
 	wire.Zero(&m.entries)
 	wire.Zero(&m.through)
+}
+
+// WriteWire is for package wire.
+func (m *timing) WriteWire(w *wire.Writer) {
+	if m.contested {
+		w.Bool(1, bool(m.contested))
+	}
+	if m.unwatched != 0 {
+		w.Int(2, int64(m.unwatched))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *timing) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBool(r, &m.contested)
+		case 2:
+			wire.ReadInt(r, &m.unwatched)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *timing) ClearWire() {
+	wire.Zero(&m.contested)
+	wire.Zero(&m.unwatched)
 }
 
 // WriteWire is for package wire.

@@ -31,7 +31,7 @@ func release(row *schema.Settlement, rulings control.Rulings) {
 	}
 }
 
-// ruled returns a report with any ruling on lost plans applied.
+// ruled returns a report with any ruling on whether its cut was made applied.
 func ruled(report schema.Reduction, rulings control.Rulings) schema.Reduction {
 	if ruling := rulings.On(schema.DoubtLostPlans, ""); ruling != nil {
 		settle.ReleaseReport(&report, ruling.Share)
@@ -74,7 +74,7 @@ func (b *Backend) Rule(ctx context.Context, by string, id protocol.EventID, requ
 		}
 		return schema.Ruling{}, standing.ErrStands()
 	}
-	if err := b.countHeld(ctx, rule, question.Doubt); err != nil {
+	if err := b.countHeld(ctx, rule); err != nil {
 		return schema.Ruling{}, err
 	}
 	if request.Answer == question.Yes {
@@ -96,10 +96,10 @@ func (b *Backend) Rule(ctx context.Context, by string, id protocol.EventID, requ
 func near(a, b float64) bool { return math.Abs(a-b) <= 0.01*max(a, b) }
 
 // countHeld fills in what a ruling covers, and refuses one that covers nothing.
-func (b *Backend) countHeld(ctx context.Context, rule *control.Rule, doubt schema.Doubt) error {
+func (b *Backend) countHeld(ctx context.Context, rule *control.Rule) error {
 	found := make([]bool, len(rule.Homes))
 	err := b.Settlement(ctx, rule.Event, func(row schema.Settlement) error {
-		if i, named := slices.BinarySearch(rule.Homes, row.Home); row.HeldFor == doubt && (named || len(found) == 0) {
+		if i, named := slices.BinarySearch(rule.Homes, row.Home); rule.Answer.Settles(row.HeldFor) && (named || len(found) == 0) {
 			rule.Rows, rule.HeldKWh = rule.Rows+1, rule.HeldKWh+row.HeldKWh
 			if named {
 				found[i] = true
@@ -111,9 +111,9 @@ func (b *Backend) countHeld(ctx context.Context, rule *control.Rule, doubt schem
 	case err != nil:
 		return err
 	case missing >= 0:
-		return schema.Errorf(schema.Conflict, "home %q has no row in event %d that is held for %s", rule.Homes[missing], rule.Event, doubt)
+		return schema.Errorf(schema.Conflict, "home %q has no row in event %d that is held for the answer %s", rule.Homes[missing], rule.Event, rule.Answer)
 	case rule.Rows == 0:
-		return schema.Errorf(schema.Conflict, "no row of event %d is held for %s, so there is nothing to rule on", rule.Event, doubt)
+		return schema.Errorf(schema.Conflict, "no row of event %d is held for the answer %s, so there is nothing to rule on", rule.Event, rule.Answer)
 	}
 	return nil
 }

@@ -73,8 +73,7 @@ type Rulings []Rule
 // On returns the ruling on a home's row that is held for a doubt, or nil. With no home, it returns the one on all homes.
 func (all Rulings) On(doubt schema.Doubt, home string) *Rule {
 	for i := range all {
-		question, _ := all[i].Answer.Question()
-		if _, named := slices.BinarySearch(all[i].Homes, home); question.Doubt == doubt && (named || len(all[i].Homes) == 0) {
+		if _, named := slices.BinarySearch(all[i].Homes, home); all[i].Answer.Settles(doubt) && (named || len(all[i].Homes) == 0) {
 			return &all[i]
 		}
 	}
