@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,7 +72,7 @@ func newSimRunCommand() *cobra.Command {
 }
 
 func (r *simRun) run(command *cobra.Command, args []string) error {
-	if err := r.check(args); err != nil {
+	if err := cmp.Or(r.check(args), r.checkUsed(command.Flags())); err != nil {
 		return exitError{2, err}
 	}
 	r.stderr = command.ErrOrStderr()

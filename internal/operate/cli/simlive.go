@@ -45,6 +45,24 @@ func (f *liveFlags) declareCluster(set *pflag.FlagSet) {
 	set.IntVar(&f.shards, "shards", 0, "the number of shards to found a live run's cluster with")
 }
 
+// checkUsed refuses a flag that the run would ignore.
+func (r *simRun) checkUsed(set *pflag.FlagSet) error {
+	for _, name := range []string{"trace", "shards", "server-cpus", "worker-cpus", "speed"} {
+		if set.Changed(name) && r.mode != live.Mode {
+			return fmt.Errorf("--%s needs --mode live, since a virtual run has no real servers or clock", name)
+		}
+	}
+	for _, name := range []string{"profile", "gateways", "start-at"} {
+		if set.Changed(name) && r.live.part == "" {
+			return fmt.Errorf("--%s needs --part, since any other run starts its own cluster", name)
+		}
+	}
+	if r.live.trace != "" && r.strategy != judge.StrategyLedger {
+		return fmt.Errorf("--trace needs --strategy %s, since a yardstick has no servers", judge.StrategyLedger)
+	}
+	return nil
+}
+
 // cluster returns what the flags say of a local cluster.
 func (f *liveFlags) cluster() local.Options {
 	options := local.Options{Shards: f.shards, Trace: f.trace}
