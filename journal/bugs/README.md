@@ -31,7 +31,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
 - [Homes that burnt gas through a cut were paid for it](heater_back_from_gas_is_paid.md)
-- [With a holdout, a cut whose devices all reboot offline is reported too high](holdout_misreports_offline_reboots.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [A house that has only cooled is taken to be colder than it is](house_that_only_cooled_seems_colder.md)
 - [A hub gives back only the setpoint that it saw](hub_gives_back_only_what_it_saw.md)
@@ -488,6 +487,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A large history killed servers that had 1 GiB of memory](history_import_outgrows_hard_limit.md)
 - [A device's hours at over twice its rating were dropped, and counted as used](history_over_rating_counted_as_used.md)
 - [A devices' history without temperatures erased those that an earlier one gave](history_without_rooms_erases_them.md)
+- [With a holdout, a cut whose devices all rebooted offline was reported too high](holdout_misreports_offline_reboots.md)
 - [A home could leave its permit, and be neither freed nor outstanding](home_leaves_permit_unnoticed.md)
 - [A home named Total Care 12 was skipped as a summary](home_named_like_a_total_is_skipped.md)
 - [A home was read with its old opt-outs and its new version](home_read_old_value_new_version.md)

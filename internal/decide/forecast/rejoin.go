@@ -11,6 +11,9 @@ func (d *device) rejoinTwin(now protocol.Instant) {
 	if t == nil || t.darkUntil == 0 || m < d.restedBy(t.darkUntil) || !d.echoes(m) || m-t.at < BlockMinutes && t.at > t.darkUntil {
 		return
 	}
+	if d.silenceUnbooked(m) {
+		return
+	}
 	// Outside its deadband, every thermostat does the same.
 	offset, half := d.temperature()-celsius(d.setpoint), d.transformer.zone.deadband()/2
 	if d.thermometer.Blind() || d.modulates() || d.inferred() || max(offset, -offset) > half+d.step()/2 {

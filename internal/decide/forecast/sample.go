@@ -23,6 +23,9 @@ type Sample struct {
 	Rated, Most protocol.Watts
 	// Running is what a heater draws while it runs. That is less than Rated if it modulates.
 	Running float32
+	// Rest is how long it stays off once its power is back, and KeepsCall says that it then calls for heat if it did before.
+	Rest      protocol.Minute
+	KeepsCall bool
 	// Normal is its present mean draw with no event, and NormalError one standard deviation of that.
 	Normal, NormalError float32
 	// Unmodelled means that a heater is too new to have a Normal. It has one from the next Tick.
@@ -249,6 +252,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	sample.Kind, sample.ClockAhead = d.nameplate.Kind, d.clockAhead()
 	sample.Rated, sample.Most = protocol.Watts(d.fullCap(d.unit.stripsOnly)), protocol.Watts(d.most())
 	sample.Running = min(cmp.Or(d.unit.ran, d.plant.Rated), d.plant.Rated)
+	sample.Rest, sample.KeepsCall = max(protocol.Minute(d.rest+0.5), 0), d.call.keeps
 	sample.Normal, sample.Luck = d.baseline(m.swept.Start())
 	sample.Unmodelled = d.plant.Heats() && d.sweptAt == 0 && d.normal == 0
 	if sample.Phase, sample.Alone = 0, d.undisturbed(m.swept.Start()); d.plant.Heats() {

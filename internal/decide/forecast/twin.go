@@ -253,9 +253,16 @@ func (r *room) speed(p *phase, watts float32) float32 {
 	return h.Warming*(r.plant.Heat(watts, r.air)-h.Loss*(p.indoor-r.air.Balance)) - h.Exchange*(p.indoor-p.walls)
 }
 
+// silenceUnbooked reports whether settlement may yet ask what the heater would have drawn, with power, in a silence that has just ended.
+// A twin runs only forwards, so until then it stays where the silence began.
+func (d *device) silenceUnbooked(now protocol.Minute) bool {
+	const bookedWithin = 7 // minutes
+	return now < d.quietUntil+bookedWithin && d.quietUntil > max(d.quietFrom, d.restedBy(d.twin.darkUntil))+unheardMinutes
+}
+
 // followTwin keeps the heater's twin a little behind its reports, until it has no more to tell.
 func (d *device) followTwin() {
-	if d.twin == nil || d.sweptAt == 0 || d.Clockless {
+	if d.twin == nil || d.sweptAt == 0 || d.Clockless || d.silenceUnbooked(d.sweptAt.Minute()) {
 		return
 	}
 	if d.twin.catchUp(d, d.sweptAt.Minute()-twinLag); !d.twin.alive() {

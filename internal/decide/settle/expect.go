@@ -54,8 +54,8 @@ func (g *gap) expectations(yield func(expectation) bool) {
 		}
 		freed, plan := g.freed(m), g.own.at(m)
 		// A heater that is held calls for heat, so as to use its next turn.
-		held := !freed && plan != nil && plan.Caps.At(m) == 0
-		calling = owed > swing || (calling || held) && owed > -swing
+		held := !freed && g.held(plan, m)
+		calling = owed > swing || (calling && (g.sample.KeepsCall || !g.powerCut(m)) || held) && owed > -swing
 		e.loose = freed || plan == nil || m >= plan.CutEnd || plan.Caps.At(m) == protocol.Free || g.reachedFloor(m)
 		e.draw, e.supply = g.expected(m, baseline, freed, calling)
 		switch {
@@ -160,7 +160,7 @@ func (g *gap) expected(m protocol.Minute, baseline float32, freed, calling bool)
 		limit, discharge = plan.Caps.At(m), g.discharge(plan, m, baseline)
 	}
 	switch {
-	case g.powerCut(m):
+	case g.powerCut(m), g.rests(m):
 		return 0, 0
 	case freed && calling:
 		return s.Running, 0
@@ -168,7 +168,7 @@ func (g *gap) expected(m protocol.Minute, baseline float32, freed, calling bool)
 		return 0, 0
 	case freed, limit == protocol.Free && discharge <= 0:
 		return max(baseline, 0), max(-baseline, 0)
-	case g.lostClock(m) && !s.Battery && plan.Fallback.Heats(m-s.PowerBackAt):
+	case g.lostClock(m) && !s.Battery && !g.held(plan, m) && (calling || !g.house.Known):
 		return s.Running, 0
 	case g.lostClock(m):
 		return 0, 0
@@ -226,6 +226,23 @@ func (g *gap) since(m, noted protocol.Minute, mode protocol.Mode) bool {
 func (g *gap) lostClock(m protocol.Minute) bool {
 	s := g.sample
 	return s.PowerBackAt > g.at.Minute() && m >= s.PowerBackAt && m < s.ClockBackAt
+}
+
+// rests reports whether a compressor had yet to start again after a power cut.
+func (g *gap) rests(m protocol.Minute) bool {
+	s := g.sample
+	return s.PowerBackAt > g.at.Minute() && m >= s.PowerBackAt && m < s.PowerBackAt+s.Rest
+}
+
+// held reports whether a plan kept a device off in minute m, by its caps or by its rule for having no clock.
+func (g *gap) held(plan *protocol.Plan, m protocol.Minute) bool {
+	switch {
+	case plan == nil || g.powerCut(m):
+		return false
+	case g.lostClock(m):
+		return !plan.Fallback.Heats(m - g.sample.PowerBackAt)
+	}
+	return plan.Caps.At(m) == 0
 }
 
 // heaterDraw returns what the heater in a battery's home probably drew in minute m.
