@@ -63,7 +63,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel held preheated homes for hours, with room to spare](preheated_homes_held_with_room_to_spare.md)
 - [Preheated homes that read in whole degrees are underreported](preheated_whole_degree_homes_underreported.md)
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
-- [On a handful of homes, a raised target can be admitted for more than they draw](raised_target_passes_all_there_is.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
@@ -72,7 +71,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [After a cut at night or in the morning, the recovery can run into the evening's load](slow_recovery_meets_the_evening.md)
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
-- [When a feeder drops out of a small event, the others make up too little](small_event_makes_up_too_little.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
 - [With whole-degree thermostats, a steered cut is misreported, and can be steered short](steered_cut_of_coarse_inverters_misreported.md)
@@ -855,6 +853,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An ask of 80 kW cut 350](raised_ask_cuts_four_times_over.md)
 - [An ask of 160 kW cut 303 once another event was cancelled](raised_ask_outlasts_cancelled_event.md)
 - [An operator's raised limit outlasted a smaller nameplate](raised_limit_outlasts_smaller_nameplate.md)
+- [On a handful of homes, a raised target can be admitted for more than they draw](raised_target_passes_all_there_is.md)
 - [A setpoint raised just before the cut lifted the baseline](raising_setpoint_before_cut_lifts_baseline.md)
 - [A steady climb in load had a sound meter set aside, which hid the overload](ramp_marks_meter_unrelated.md)
 - [After ratings were raised, a repeat of some devices erased the others](rating_change_lets_repeat_erase_others.md)
@@ -1124,6 +1123,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a freeze, a small cancel broke another event's promise](small_cancel_breaks_other_promise.md)
 - [A small change just after an order is undone](small_change_after_order_is_undone.md)
 - [A small correction dropped a whole history that was on its way](small_correction_drops_whole_history.md)
+- [When a feeder drops out of a small event, the others make up too little](small_event_makes_up_too_little.md)
 - [A call that no home may serve is promised a little, and pays nobody](small_event_pays_nobody.md)
 - [Until it ends, a small event uses up homes that it does not take](small_event_uses_up_every_home.md)
 - [Three hours of a meter's history erased two shelved weeks](small_meter_file_erases_shelved_history.md)

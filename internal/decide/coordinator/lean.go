@@ -56,7 +56,8 @@ func (l leaning) next(e *control.Task, b *owner.Balance, doubt float32, now prot
 	var latest float64
 	if least, most, steady := corridor(e, doubt, now.Minute()); steady && adjustable(e, now) && !b.Unmeasured && b.Promised > 0 {
 		chance, measured := leanChances*chanceWatts*math.Sqrt(float64(e.Round.Homes)), float64(b.Measured)
-		latest = (min(max(measured, float64(least)-chance), float64(most)+chance) - measured) / float64(least)
+		lowest := float64(least) - max(0, chance-float64(b.Stuck)) // what sections know that they lack is no chance
+		latest = (min(max(measured, lowest), float64(most)+chance) - measured) / float64(least)
 	}
 	copy(l.gaps[:], l.gaps[1:])
 	l.gaps[lasting-1], l.stuck = latest, float64(b.Stuck) > stuckShare*float64(b.Promised)

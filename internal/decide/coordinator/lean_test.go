@@ -92,20 +92,24 @@ func TestATargetsPartsAddUpAndStayWithinReach(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/small_event_makes_up_too_little.md.
-func TestASmallEventStillSettlesUnderItsPromiseWhenAFeederDropsOut(t *testing.T) {
+func TestASmallEventKeepsItsPromiseWhenAFeederDropsOut(t *testing.T) {
 	const start, promised = protocol.Minute(30_000_000), 160_000
 	order := shard.Order{Event: 1, Start: start, End: start + 120, AskPerHome: 400}
 	task := &control.Task{Order: order, Round: control.Round{Homes: 400}, Promised: commitment.Flat(order.Cut(), promised)}
 	var l leaning
-	var gives commitment.Watts
 	for step := range 120 {
-		gives = commitment.Watts(0.55 * promised * (1 + l.leans[0]))
+		gives := commitment.Watts(0.55 * promised * (1 + l.leans[0]))
+		if step > 3*leanDelay && (gives < promised || gives > 1.15*promised) {
+			t.Fatalf("it gives %d W after %d half minutes", gives, step)
+		}
 		l = l.next(task, &owner.Balance{Promised: promised, Stuck: promised / 2, Measured: gives}, 20, (start + 10).Start().Add(protocol.Millis(step)*watchEvery))
 	}
-	if gives >= promised {
-		t.Error("it now passes: close the bug, and take it out of docs/known-issues.md")
-	} else if gives < 0.85*promised {
-		t.Errorf("it gives %d W, which is worse than is known", gives)
+}
+
+func TestARaiseCountsWhatASectionCanNoLongerGive(t *testing.T) {
+	sections := []owner.SectionRest{{Transformer: "a", Promised: 100e3, Most: 70e3}, {Transformer: "b", Promised: 100e3, Most: 150e3}}
+	answer, parts := Divide(&control.Move{Asked: 300e3, Promised: 200e3}, sections)
+	if want := []shard.TargetPart{{Transformer: "a", Promised: 100e3}, {Transformer: "b", Promised: 120e3}}; answer.Admitted != 220e3 || !slices.Equal(parts, want) {
+		t.Errorf("it is admitted %d W, in parts of %v", answer.Admitted, parts)
 	}
 }

@@ -10,10 +10,12 @@ import (
 
 // Divide answers a new target, and shares it among the sections. A lower one takes the same share of each one's promise,
 // and a higher one the same share of what each has to spare. On top of the target, they make up for any drag.
+// A section that can no longer give its promise keeps it, and the others keep as much in hand.
 func Divide(move *control.Move, sections []owner.SectionRest) (control.Target, []shard.TargetPart) {
 	var sum owner.SectionRest
+	var spare commitment.Watts
 	for _, s := range sections {
-		sum.Promised, sum.Most, sum.Drag = sum.Promised+s.Promised, sum.Most+s.Most, sum.Drag+s.Drag
+		sum.Promised, sum.Most, sum.Drag, spare = sum.Promised+s.Promised, sum.Most+s.Most, sum.Drag+s.Drag, spare+s.Spare()
 	}
 	answer := move.Answer(sum.Most - sum.Drag)
 	if answer.Admitted == 0 {
@@ -21,8 +23,8 @@ func Divide(move *control.Move, sections []owner.SectionRest) (control.Target, [
 	}
 	wanted := answer.Admitted + sum.Drag
 	weight, weights := func(s owner.SectionRest) commitment.Watts { return s.Promised }, sum.Promised
-	if wanted > sum.Promised && sum.Most > sum.Promised {
-		weight, weights = func(s owner.SectionRest) commitment.Watts { return s.Most - s.Promised }, sum.Most-sum.Promised
+	if wanted > sum.Promised && spare > 0 {
+		weight, weights = owner.SectionRest.Spare, spare
 	}
 	var parts []shard.TargetPart
 	change := wanted - sum.Promised

@@ -32,9 +32,12 @@ type RestQuery struct {
 type SectionRest struct {
 	// Transformer is its first, which names it in any shard.
 	Transformer string
-	// Most is no less than Promised. Drag is as in a commitment.
+	// Most is under Promised if it could not promise as much again. Drag is as in a commitment.
 	Promised, Most, Drag commitment.Watts
 }
+
+// Spare returns how much more it could promise.
+func (r SectionRest) Spare() commitment.Watts { return max(0, r.Most-r.Promised) }
 
 // reach is what a section could promise for the rest of an event's cut. It is soft.
 type reach struct {
@@ -106,13 +109,13 @@ func (s *section) reachDue(e *shard.Event) bool {
 	}
 }
 
-// roomUp returns how much more than it has promised the section could give in the rest of an event's cut, as last worked out.
+// roomUp returns how much more than it has promised the section could give in the rest of an event's cut, as last worked out. It may be negative.
 func (s *section) roomUp(e *shard.Event) commitment.Watts {
 	r, now := s.reachOf(e.Event), s.owner.now.Minute()
 	if r == nil || now >= e.End {
 		return 0
 	}
-	return max(0, commitment.Watts(r.most)-e.Promised(s.index).At(now))
+	return commitment.Watts(r.most) - e.Promised(s.index).At(now)
 }
 
 // rests answers a RestQuery, once each section has answered the event's latest extension, and for a raise knows its reach.
@@ -137,7 +140,7 @@ func (o *Owner) rests(r *Request) *job {
 			if rest.Most = rest.Promised; q.Raises && rest.Drag == 0 && o.state.Covers(&e.Order, s.index) {
 				switch known := s.reachOf(e.Event); {
 				case known != nil && (sought[s] && !s.reaching.open() || s.standingReach(e) != nil):
-					rest.Most, known.shownAt = max(rest.Most, commitment.Watts(known.most)), o.now
+					rest.Most, known.shownAt = commitment.Watts(known.most), o.now
 				case s.reaching.open():
 					s.reaching.hasten(Call)
 					waiting = true

@@ -102,7 +102,7 @@ func (p *place) figures(at protocol.Instant, events []Event, fleet *place) schem
 		sum.ReductionKW += own.reductionKW
 		sum.ErrorKW += math.Hypot(math.Sqrt(own.ownSquared), own.commonKW)
 		if e.Phase == schema.Cutting {
-			sum.RoomUpKW += own.roomKW
+			sum.RoomUpKW += max(0, own.roomKW)
 		}
 	}
 	return schema.LiveFigures{

@@ -2,13 +2,11 @@ package cluster_test
 
 import (
 	"cmp"
-	"errors"
 	"flag"
 	"maps"
 	"os"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -41,20 +39,9 @@ func TestForks(t *testing.T) {
 	runSeeds(t, cluster.RunForks, cmp.Or(*seeds, 60))
 }
 
-// Seed 61 is expected to fail: see journal/bugs/raised_target_passes_all_there_is.md.
 func TestOrders(t *testing.T) {
 	short.Skip(t)
-	runSeeds(t, func(seed uint64, options *cluster.Options) (cluster.Result, error) {
-		result, err := cluster.RunOrders(seed, options)
-		switch {
-		case seed != 61 || *replay != 0:
-		case err == nil:
-			err = errors.New("seed 61 now passes: close the bug, and take it out of docs/known-issues.md")
-		case strings.Contains(err.Error(), "admitted kW exceeds what can be given: call-1 has 11."):
-			err = nil
-		}
-		return result, err
-	}, cmp.Or(*seeds, 70))
+	runSeeds(t, cluster.RunOrders, cmp.Or(*seeds, 70))
 }
 
 func TestUpgrades(t *testing.T) {
