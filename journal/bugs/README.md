@@ -69,7 +69,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Days with two peaks, and two other scenarios, fail guards](second_peak_misses_its_guards.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
-- [After a cut at night or in the morning, the recovery can run into the evening's load](slow_recovery_meets_the_evening.md)
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
@@ -206,6 +205,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A suspended event that was cancelled before its start later got a cut and rows](cancelled_suspension_gets_a_cut.md)
 - [A car that arrives in a cut is taken for full](car_arriving_in_cut_taken_for_full.md)
 - [A car that waited for its own timer was paid in full](car_on_a_timer_is_paid.md)
+- [Cars that were left for last made a peak before their deadline](cars_left_for_last_make_a_peak.md)
 - [A call that its ceiling refused was told that homes would grow too cold](ceiling_refusal_blames_comfort.md)
 - [A call that its ceiling refused was told that the rest was promised](ceiling_refusal_blames_other_events.md)
 - [A Celsius thermostat in a Fahrenheit home was held too low](celsius_thermostat_in_fahrenheit_home.md)
@@ -1039,6 +1039,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A second cancel took silent homes off the first one's count](second_cancel_hides_first.md)
 - [The second of two cancels in a freeze was ignored](second_cancel_ignored.md)
 - [The pickup after a second power cut was forecast far too high](second_cut_pickup_counted_twice.md)
+- [The ceiling of a day's second cut fell while its homes recovered](second_cuts_ceiling_falls.md)
 - [The report of a day's second event was off after a night setback](second_event_report_misses_echo.md)
 - [A server from an earlier forcing stopped the majority of a later one](second_forced_gate_stops_majority.md)
 - [A second slip in a season raised no alarm](second_narrowing_raises_no_alarm.md)
@@ -1111,6 +1112,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A slow import brought back a replaced battery](slow_import_undoes_replacement.md)
 - [Medical homes on slow links declined every withdrawal](slow_link_keeps_medical_home_held.md)
 - [Exports that nobody read killed a server](slow_record_readers_kill.md)
+- [After a cut at night or in the morning, the recovery can run into the evening's load](slow_recovery_meets_the_evening.md)
 - [An alarm that the receiver was slow to refuse held up the others for minutes](slow_refusal_holds_up_alarms.md)
 - [Alarms that the receiver was slow to refuse still delayed the others by minutes](slow_refusals_delay_other_alarms.md)
 - [A late stop is dropped if the new session is still Preparing](slow_status_keeps_unwanted_session.md)

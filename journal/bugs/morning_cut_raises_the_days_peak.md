@@ -7,5 +7,5 @@
   One feeder of 1,000 homes reached 104.4% on seed 3, and 102.0% on seed 37.
 - **Cause:** An eased small ask was preheated for, so its homes left in step. And a short cut's deadline lets homes go in the evening's peak, each for a run to the top of its swing.
 - **Fix:** It is no longer preheated for, and its recovery [gets room well ahead of the evening's peak](../room-in-a-recovery.md). Judged through 22:00, five seeds reach 98.8 to 101.4%. A run that stops at 18:00 can still read 103.5%: its twin has yet to reach the day's peak.
-- **Test:** `TestACutOnTheNextMorningStillEndsAboveTheEveningsPeak` in internal/verify/sim/virtual. What remains is [open](night_cut_reaches_the_evenings_load_early.md)
+- **Test:** `TestACutOnTheNextMorningEndsUnderTheEveningsPeak` in internal/verify/sim/virtual. What remains is [open](night_cut_reaches_the_evenings_load_early.md)
 - **Later:** Homes that were free by 13:30 came back together at 17:30, which the planner foresaw only from 16:00. It now [follows their next cycles](../any-plan-may-be-the-last.md). Seed 516 went from 103.7 to 102.6%, and seed 3, as of 18:00, from 107.3 to 102.6%.

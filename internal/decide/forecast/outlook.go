@@ -10,8 +10,8 @@ import (
 const (
 	BlockMinutes protocol.Minute = 15
 	BlockCount                   = int(protocol.Horizon/BlockMinutes) + 1
-	// PassedBlocks is how many past blocks are remembered: 12 hours.
-	PassedBlocks = 48
+	// PassedBlocks is how many past blocks are remembered: a day, since the recovery of a second cut is still bounded by the peak of the first.
+	PassedBlocks = 96
 )
 
 // Blocks holds the mean power in each block from an Outlook's Start.

@@ -35,3 +35,18 @@ func TestAPeakThatPassedUnwatchedStillCounts(t *testing.T) {
 		})
 	}
 }
+
+// The second of a day's cuts is sized under the peak of the first, and recovers up to 22 hours after that.
+func TestAPeakIsRememberedUntilASecondCutHasRecovered(t *testing.T) {
+	s := newStreet(8)
+	s.run(60)
+	from, usual := s.now.Minute(), s.other
+	s.other *= 5
+	s.run(60)
+	peak := s.Outlook("F", s.now).Peak(from, from+45)
+	s.other = usual
+	s.run(21 * 60)
+	if remembered := s.Outlook("F", s.now).Peak(from, from+45); peak == 0 || remembered < peak*95/100 {
+		t.Errorf("a peak of %d W is remembered as %d", peak, remembered)
+	}
+}

@@ -73,6 +73,7 @@ func (p *Planner) followMeters(r *round, sinceLast protocol.Millis) {
 	// It says little of the hours beyond the next cut, and is no reason for a deeper one. No room is taken that may be
 	// only a lull in other load, or that plans use already by straying a little before they are replaced.
 	doubt := tolerance*r.Recovery[1] + risk.Quantile*measure.Sqrt(p.scatter*weight/2)
+	doubt = max(0, doubt-r.Feeder.Lift[1]) // a swing that stays under the load to come is no new peak
 	r.Undrawn.Share = measure.Clamp((p.undrawn-doubt)/max(r.HeldHeat(), 1), 0, mostUndrawn)
 	if len(r.Cuts) > 0 && r.Origin() < r.Cuts[0].Start {
 		r.Undrawn.Share = 0 // rooms at the top of their boost leave turns unused, and use the next in full

@@ -29,7 +29,12 @@ func TestARecoveryWithTimeToSpareStaysFurtherUnderThePeak(t *testing.T) {
 	if load := r.Load()[1]; load > 0.97*r.Recovery[1] || load < 0.9*r.Recovery[1] {
 		t.Errorf("it would draw %.0f kW under a ceiling of %.0f", load, r.Recovery[1])
 	}
-	var late, owing allocate.Leisure
+	var hurried, late, owing allocate.Leisure
+	r.Verdict.Hurried = 0.1
+	if hurried.Follow(r.Verdict); hurried != (allocate.Leisure{}) {
+		t.Errorf("a recovery that will run out of time gives up room: %+v", hurried)
+	}
+	r.Verdict.Hurried = 0
 	r.Verdict.Late = 0.05
 	if late.Follow(r.Verdict); late.Cold != 0 || late.Debts == 0 {
 		t.Errorf("late homes should have all the room, and only they: %+v", late)

@@ -6,9 +6,15 @@ import "northmere.example/rebound/internal/decide/planner/measure"
 // its peak. So a recovery takes only as much of its room as its guards need. Each round's verdict is of the room
 // that the last one chose, so the choice settles where the guards are just safe.
 
+const (
+	// A car is hurried if it still wants power with so many hours left to take it in. It then counts as carHomes, since it draws as much as those.
+	hurriedLevels = 1.5
+	carHomes      = 2
+)
+
 // Leisure is how well a recovery can do without the last of the feeder's room, from 0 to 1.
 type Leisure struct {
-	// Debts goes by what homes and batteries will owe, and Cold by the homes that will be late too.
+	// Debts goes by what homes and batteries will owe and by those that will be hurried, and Cold by the homes that will be late too.
 	Debts, Cold float32
 }
 
@@ -17,12 +23,22 @@ func (l *Leisure) Follow(v Verdict) {
 	const ample = 0.3 // of each bound
 	// Plans keep margins in their later hours that the next ones give back, so their figures may be a little over the bounds of sizing.
 	const latest, deepest = Alarming * Alarming * MostCold, 0.24
+	// What is owed after debts are judged must still be repaid, by the time that plans end or cars are due. A peak may leave no room then.
+	const mostHurried = 0.1
 	var now Leisure
 	if v.done {
 		now.Debts = measure.Clamp((1-max(v.Debt/deepest, v.Drain/mostDrain))/ample, 0, 1)
+		now.Debts = min(now.Debts, measure.Clamp(2*(1-v.Hurried/mostHurried), 0, 1))
 		now.Cold = measure.Clamp((1-v.Late/latest)/ample, 0, now.Debts)
 	}
 	l.Debts, l.Cold = (l.Debts+now.Debts)/2, (l.Cold+now.Cold)/2
+}
+
+// hurry counts a unit as so many hurried homes, unless it has been.
+func (x *Section) hurry(u *Unit, homes float32) {
+	if !u.hurried {
+		u.hurried, x.Verdict.Hurried = true, x.Verdict.Hurried+homes/float32(max(x.Feeder.Homes, 1))
+	}
 }
 
 // KeepInHand has new plans leave some of the room in step k unused, or use more than a cut is sized with.

@@ -39,6 +39,8 @@ type Verdict struct {
 	Debt, Drain float32
 	// Sag is the greatest share by which a cut misses a promise.
 	Sag float32
+	// Hurried is the share of homes whose heater or car is still waiting when its time is all but up. Both then run whatever the feeder draws.
+	Hurried float32
 
 	// Over is the greatest share by which homes that must run take the section past its ceiling, as a mean over about an hour.
 	// Simulated homes change together as a step begins, and real ones do not.

@@ -75,7 +75,9 @@ func (x *Section) claimWaiting(s *Site, u *Unit, k int, wanted float32) (claim, 
 	}
 	used := min(1, (x.unserved(u, k)+max(0, u.Unsure)/u.Mass/2)/max(bound, leastAllowed))
 	if u.Floors != nil && !u.refilled() {
-		used = max(used, min(1, s.backlog))
+		if used = max(used, min(1, s.backlog)); u.Floors[k] < hurriedLevels {
+			x.hurry(u, carHomes)
+		}
 	}
 	switch claim = boundClaim * used * used * used; {
 	case step.Cut == nil || step.Ahead() || step.From >= step.Cut.Due+x.byLot(u, 0):

@@ -102,7 +102,9 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 		if pct >= 100 {
 			ceiling[k] = max(ceiling[k], d.proven(f, k))
 			if coming := min(d.coming(f, k), (1-farError)*f.peak(step.From, step.From+peakAfter)); coming > ceiling[k] {
-				d.Risen[k] = max(0, min(coming, (1-farError)*f.peak(from, step.Cut.End+sameDay))-ceiling[k])
+				// The peak until then is no distant one. With more to come, it needs no margin either.
+				allowed := max(f.peak(from, min(step.From, step.Cut.End+sameDay)), (1-farError)*f.peak(from, step.Cut.End+sameDay))
+				d.Risen[k] = max(0, min(coming, allowed)-ceiling[k])
 				ceiling[k] += d.Risen[k]
 				d.Lift[k] = coming - ceiling[k]
 			}

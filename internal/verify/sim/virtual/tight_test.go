@@ -48,10 +48,10 @@ timeline:
 - {at: d1 16:50, do: call_event, event: E1, start: d2 06:09, duration_min: 90, ask_kw_per_home: 0.57}
 `
 
-// Held under the morning's peak, this recovery ended a tenth above the evening's. It is expected to pass that still: see journal/bugs/slow_recovery_meets_the_evening.md.
-func TestACutOnTheNextMorningStillEndsAboveTheEveningsPeak(t *testing.T) {
+// Held under the morning's peak, this recovery ended a tenth above the evening's. With room kept in hand all afternoon, it ended 4% above.
+func TestACutOnTheNextMorningEndsUnderTheEveningsPeak(t *testing.T) {
 	t.Parallel()
-	requireAsRecorded(t, parse(t, "seed: 516\nrun: {start: d1 16:45, end: d2 22:00}"+morningCut), guard("feeder_rebound").stillOver(0.7))
+	requireAsRecorded(t, parse(t, "seed: 516\nrun: {start: d1 16:45, end: d2 22:00}"+morningCut), guard("feeder_rebound"))
 }
 
 // Expected to fail: see journal/bugs/night_cut_reaches_the_evenings_load_early.md.
