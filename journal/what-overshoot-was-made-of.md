@@ -64,4 +64,3 @@ We guessed that the report's swings were noise in its baseline, to be smoothed a
 - **Lost links or servers.** The last plans give their margin, as they must. That is all of `two-events`' overshoot.
 - **A partition whose transformers have no room** cannot be trimmed, and the others lean against it only after five minutes. Leaning by what partitions foresee would be quicker. It was not tried.
 - **Sampling the live feed** drafts each report every five seconds, with or without a reader. That was 14% of two workers' time early in a cut of six million devices. A draft that the feed and the balance shared would save little, since the balance is a sixth as frequent.
-- **Heaters behind hubs** are still not trimmed.

@@ -5,7 +5,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 ## Open
 
 - [An amendment can get less than a cancel and a call](amendment_gets_less_than_cancel_and_call.md)
-- [Baseboards behind hubs can add load in a quarter hour of their cut](baseboards_behind_hubs_dip.md)
 - [Late in a long recovery, the baseline of inverters in heavy houses sinks](baseline_sinks_late_in_recovery.md)
 - [A call just after a flicker passes a transformer's limit](call_after_a_flicker_passes_the_limit.md)
 - [At six million devices, a call soon after a fleet-wide cancel is refused for want of processors](call_after_large_cancel_is_refused.md)
@@ -129,6 +128,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
 - [Batteries that may not discharge are promised](barred_batteries_are_promised.md)
 - [Barred batteries cancel the heat pumps' cut](barred_batteries_cancel_heat_pumps_cut.md)
+- [Baseboards behind hubs can add load in a quarter hour of their cut](baseboards_behind_hubs_dip.md)
 - [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
 - [After a derating in a freeze, batteries refill past the limit](batteries_refill_past_frozen_derating.md)
 - [Batteries were withdrawn from under silent heaters' turns](batteries_withdrawn_under_silent_turns.md)

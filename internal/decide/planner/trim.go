@@ -175,8 +175,7 @@ func (t *trimmer) candidates(deeper bool) (all []candidate) {
 		street := &t.streets[i]
 		for j := 0; street.open && j < len(street.Units); j++ {
 			u, m := &street.Units[j], &street.members[j]
-			// A heater behind a hub starts and stops only as its thermostat follows a new setpoint, which is too slow.
-			if m.plan == nil || m.stale || !u.Movable || u.Excluded || u.Protected || u.BySetpoint || u.Unfit != resource.Fit || !u.InScope.Has(1) ||
+			if m.plan == nil || m.stale || !u.Movable || u.Excluded || u.Protected || u.Unfit != resource.Fit || !u.InScope.Has(1) ||
 				m.plan.Caps.At(origin) == protocol.Free || street.view.Ledger.Accounts[m.account].Pending() > 0 {
 				continue
 			}

@@ -107,6 +107,9 @@ func drawIn(u *allocate.Unit, plan *protocol.Plan, minute protocol.Minute, k int
 		used -= lateStart
 		u.RunHeld(0, u.Drain[k], lateStart*minuteHours)
 	}
+	if u.PicksItsSpeed() && u.Under(limit) == u.Full {
+		return used * u.RunSettling(u.Drain[k], settlingHours, used*minuteHours)
+	}
 	return used * u.RunHeld(limit, u.Drain[k], used*minuteHours)
 }
 

@@ -8,6 +8,8 @@ const (
 	overPromise, overAsk = 0.05, 0.09
 	// A cut whose report is out by its whole band should still give all but mostUnder of its promise, if mostOver is enough for that.
 	mostUnder, mostOver = 0.1, 1.0 / 3
+	// A target that moves is passed for that by overPromise at most, or by overTarget watts a home. That is half of what it may stray by.
+	overTarget = 35
 	// chanceWatts, times the root of an event's homes, is about what chance puts into a quarter hour of its report.
 	chanceWatts = 2000
 )
@@ -25,14 +27,15 @@ func Doubt(reported float32, homes int) float64 {
 }
 
 // Corridor returns the least and the most that so many homes are steered to give, in an event whose report has such a Doubt.
-// One that is followed has a target which moves, and is as wrong above that as below it.
+// One that is followed has a target which moves, and passes that only as far as its report is in doubt.
 func Corridor(promised, asked Watts, homes int, doubt float64, followed bool) (least, most Watts) {
-	if followed {
-		return promised, promised
-	}
 	whole, deviation := float64(promised), doubt*float64(homes)
-	over := max(math.Hypot(overPromise*whole, deviation), 2*deviation-mostUnder*whole)
-	least = promised + Watts(min(over, mostOver*whole))
+	safe := min(max(0, 2*deviation-mostUnder*whole), mostOver*whole)
+	if followed {
+		least = promised + Watts(min(safe, max(overPromise*whole, overTarget*float64(homes))))
+		return least, least
+	}
+	least = promised + Watts(max(safe, min(math.Hypot(overPromise*whole, deviation), mostOver*whole)))
 	return least, max(least, asked+Watts(overAsk*float64(asked)))
 }
 

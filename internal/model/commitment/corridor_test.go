@@ -13,7 +13,7 @@ func TestACorridorKeepsThePromiseAndLittleMoreThanTheAsk(t *testing.T) {
 			if part, _ := Corridor(ask/4, ask/4, homes/4, doubt, false); max(4*part-least, least-4*part) > 8 {
 				t.Errorf("four parts of %d W do not make %d W", part, least)
 			}
-			if least, most := Corridor(ask, 2*ask, homes, doubt, true); least != ask || most != ask {
+			if least, most := Corridor(ask, 2*ask, homes, doubt, true); least != most || least < ask || least > ask+35*Watts(homes) || homes > 5000 && each > 500 && least != ask {
 				t.Errorf("a target of %d W is steered to %d to %d W", ask, least, most)
 			}
 		}
@@ -32,5 +32,14 @@ func TestTheLeastGrowsWithTheReportsBand(t *testing.T) {
 	}
 	if least, _ := Corridor(promised, promised, homes, 1000, false); least > promised*4/3 {
 		t.Errorf("a report that says nothing has %d W steered to %d", promised, least)
+	}
+}
+
+func TestASmallTargetIsPassedAsFarAsItsReportIsInDoubt(t *testing.T) {
+	const homes, target = 1000, 300_000
+	for doubt, want := range map[float64]Watts{10: target, 25: 320_000, 100: 335_000} {
+		if least, most := Corridor(target, target, homes, doubt, true); least != want || most != want {
+			t.Errorf("with a doubt of %g W a home it is steered to from %d to %d W, and not %d", doubt, least, most, want)
+		}
 	}
 }

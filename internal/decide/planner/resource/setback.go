@@ -60,3 +60,15 @@ func (s *Store) OnceCalling(draw, drain, hours float32) float32 {
 	}
 	return draw
 }
+
+// PicksItsSpeed reports whether it is such a house whose heater modulates. No cap can slow it, so it is not Divisible.
+func (s *Store) PicksItsSpeed() bool { return s.BySetpoint && s.Band == 0 }
+
+// RunSettling advances such a house through part of a turn, in which it draws what would take it to its setpoint in the settling hours. It returns that draw.
+func (s *Store) RunSettling(drain, settling, hours float32) float32 {
+	need, mass := s.felt(drain, settling)
+	draw := measure.Clamp(need+s.Lack*mass/settling, 0, s.Full)
+	s.On = true
+	s.fill(draw, drain, hours)
+	return draw
+}

@@ -70,3 +70,15 @@ func TestAHeaterBehindAHubKeepsFurtherFromAFloorRunThatHasStripsInIt(t *testing.
 		t.Errorf("their floors are %v and %v degrees down", stripsOnly.Floor, defrosts.Floor)
 	}
 }
+
+func TestAnInverterBehindAHubSlowsAsItNearsItsSetpoint(t *testing.T) {
+	s := behindHub(Store{Turn: 3, Full: 3, Least: 0.8}, Reading{Setpoint: 2100})
+	s.Lack = 0.3
+	first, last := s.RunSettling(1, 0.25, 1.0/60), float32(0)
+	for range 120 {
+		last = s.RunSettling(1, 0.25, 1.0/60)
+	}
+	if !s.PicksItsSpeed() || first != s.Full || last < 1 || last > 1.05 {
+		t.Errorf("it drew %v kW at first, and %v in the end", first, last)
+	}
+}

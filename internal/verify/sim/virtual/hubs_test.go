@@ -123,8 +123,8 @@ home_types: {relay: {heat_pump_kw: 3, backup_strip_kw: 7.5, reports_nameplate: t
 	}
 }
 
-// This is expected to fail: see journal/bugs/baseboards_behind_hubs_dip.md.
-func TestBaseboardsBehindHubsStillDipFarBelowTheirPromise(t *testing.T) {
+// Untrimmed, these rooms give half as much again for two hours, and then have no heat left.
+func TestBaseboardsBehindHubsKeepTheirPromiseToTheEnd(t *testing.T) {
 	t.Parallel()
 	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(`
 run: {end: d1 20:01}
@@ -137,7 +137,7 @@ weather: {outdoor_c_by_zone: {default: [{at: d1 12:00, c: -5}]}}
 timeline: [{at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 20}]
 `), "", scenario.Options{})), ledger)
 	e := result.Events[0]
-	if t.Log(e.Admitted, *e.Firm); *e.Firm >= 0.9*e.Admitted {
-		t.Error("it now passes: close the bug, and take it out of docs/known-issues.md")
+	if requirePromises(t, result); e.Admitted < 0.7 || *e.DeliveredPct < 85 { // so few homes are 0.05 kW out by chance
+		t.Errorf("its worst quarter hour gave %.0f%% of %.2f kW a home", *e.DeliveredPct, e.Admitted)
 	}
 }
