@@ -431,6 +431,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a forced gate, a revocation made a leaked password valid](forced_gate_reuses_passwords.md)
 - [After a forced gate, plan versions were given out again](forced_gate_reuses_plan_versions.md)
 - [A forced gate split the devices' secret](forced_gate_splits_devices_secret.md)
+- [A forced gate threw away an event's holdout](forced_gate_voids_holdout.md)
 - [A forced gate could leave two histories in one cluster](forced_gate_without_leap.md)
 - [A forced release was not marked](forced_release_not_marked.md)
 - [A server ran with another cluster's secrets](foreign_secrets_accepted.md)
@@ -821,6 +822,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A test of postponing watched the follower that need not postpone](postponing_test_watches_the_heir.md)
 - [A power cut dated 1970 stalled its shard](power_cut_note_1970_stalls_shard.md)
 - [Power cuts filled a device's flash with temporary files](power_cuts_leave_temp_files.md)
+- [Preheated inverters that were offline were taken to draw their caps](preheated_inverters_underpaid_offline.md)
 - [Heat pumps beside rooms with heavy walls recovered late](preheated_rooms_recover_late.md)
 - [Preheating warmed rooms more than 1.5 °C above their setpoint](preheated_rooms_too_warm.md)
 - [Preheating began five hours before a cut](preheating_lasts_five_hours.md)

@@ -45,7 +45,7 @@ type Estimate struct {
 
 // Estimate returns nil if the sums are nil, or if too few homes have been left out to say anything.
 func (s *Sums) Estimate() *Estimate {
-	if s == nil || s.Doubted || s.LeftOut < schema.FewestLeftOut || s.Units < fewestUnits || len(s.Quarters) == 0 || len(s.All) < cycleIn(len(s.Quarters)) {
+	if s == nil || s.doubted() || s.LeftOut < schema.FewestLeftOut || s.Units < fewestUnits || len(s.Quarters) == 0 || len(s.All) < cycleIn(len(s.Quarters)) {
 		return nil
 	}
 	e := &Estimate{Homes: s.Homes, LeftOut: s.LeftOut, Metered: int(math.Round(s.All[metered]))}
@@ -82,6 +82,16 @@ func (s *Sums) Estimate() *Estimate {
 		c.Error = inSquares(c.Error, floorKWh*float64(s.Homes))
 	}
 	return e
+}
+
+// doubted reports whether too much waits for a ruling for the rest to be compared. A few silent homes do not void a holdout.
+func (s *Sums) doubted() bool {
+	const mostHeld = 0.05 // of the reduction that is not
+	var kWh float64
+	for _, q := range s.Quarters {
+		kWh += math.Abs(q.Reduction) * q.Minutes / 60
+	}
+	return s.Void || s.Held > mostHeld*kWh
 }
 
 // inSquares adds up errors that are independent.

@@ -190,11 +190,22 @@ func TestTooFewHomesOrFiguresInDoubtGiveNoEstimate(t *testing.T) {
 	r := rand.New(rand.NewPCG(7, 8))
 	parts, _ := night{homes: 1200, every: 10, noise: 1}.play(r)
 	streets, _ := night{homes: 1200, every: 10, together: 20, noise: 1}.play(r)
-	doubted := &Sums{Quarters: parts[0].Quarters, Doubted: true}
+	doubted := &Sums{Quarters: parts[0].Quarters, Held: 500}
 	for name, sums := range map[string]*Sums{"none": nil, "60 homes": parts[0], "6 streets": streets[0].Plus(streets[1]), "doubted": parts[0].Plus(parts[1]).Plus(doubted)} {
 		if sums.Estimate() != nil {
 			t.Errorf("%s gives an estimate", name)
 		}
+	}
+}
+
+func TestAFewHeldKilowattHoursDoNotVoidAHoldout(t *testing.T) {
+	parts, _ := night{homes: 1200, every: 10, noise: 1}.play(rand.New(rand.NewPCG(7, 8)))
+	sums := parts[0].Plus(parts[1])
+	for q := range sums.Quarters {
+		sums.Quarters[q].Reduction = 600
+	}
+	if sums.Held = 2; sums.Estimate() == nil {
+		t.Error("there is no estimate")
 	}
 }
 

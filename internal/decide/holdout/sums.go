@@ -70,8 +70,9 @@ type Sums struct {
 	Cross, ByUnit []float64 `json:",omitempty"`
 	// Quarters has the model's report of all the sections' homes, whether or not the holdout speaks for them.
 	Quarters []Quarter `json:",omitempty"`
-	// Doubted means that some figures wait for a ruling, so that they cannot be compared.
-	Doubted bool `json:",omitempty"`
+	// Held is the kWh of the cut that wait for a ruling. Void means that some section's cut was never made.
+	Held float64 `json:",omitempty"`
+	Void bool    `json:",omitempty"`
 }
 
 // Quarter is the model's report of one quarter hour of a cut, or of as much of it as has passed. Power is in kW.
@@ -155,7 +156,7 @@ func (s *Sums) Plus(other *Sums) *Sums {
 	case s == nil:
 		return other
 	}
-	sum := &Sums{Homes: s.Homes + other.Homes, LeftOut: s.LeftOut + other.LeftOut, Units: s.Units + other.Units, Doubted: s.Doubted || other.Doubted}
+	sum := &Sums{Homes: s.Homes + other.Homes, LeftOut: s.LeftOut + other.LeftOut, Units: s.Units + other.Units, Held: s.Held + other.Held, Void: s.Void || other.Void}
 	sum.Quarters = slices.Clone(s.Quarters[:min(len(s.Quarters), len(other.Quarters))])
 	for i := range sum.Quarters {
 		q, more := &sum.Quarters[i], other.Quarters[i]

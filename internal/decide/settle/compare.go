@@ -304,7 +304,7 @@ func (s *sheet) sums(d *draft, asOf protocol.Instant) *holdout.Sums {
 		}
 		sums = holdout.Sum(homes, modelled)
 	}
-	sums.Quarters, sums.Doubted = quarters, held > 0 || a.Void
+	sums.Quarters, sums.Held, sums.Void = quarters, held/perKWh, a.Void
 	return sums
 }
 

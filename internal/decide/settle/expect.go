@@ -74,8 +74,10 @@ func (g *gap) expectations(yield func(expectation) bool) {
 		case m < plan.BoostUntil:
 			freeFor = 0
 		case plan.Caps.At(m) < g.sample.Rated:
-			// A unit that can use a part cap takes no more of it than its house needs.
-			freeFor, e.draw = 0, min(e.draw, max(baseline, 0)+max(owed, 0))
+			// A unit that can use a part cap takes no more of it than its house needs, and none while that is warm.
+			if freeFor, e.draw = 0, min(e.draw, max(baseline, 0)+max(owed, 0)); g.house.Known && !calling {
+				e.draw = 0
+			}
 		case freeFor >= forecast.SettleMinutes:
 			// Left alone for so long, it has caught up and may be anywhere in its cycle. A cap that lets it run changes nothing.
 			e.draw = min(max(baseline, 0), g.sample.Running)

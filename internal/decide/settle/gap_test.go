@@ -311,3 +311,43 @@ func TestASavedDebtThatWasInfiniteCountsAsUnknown(t *testing.T) {
 	}
 	near(t, "rebound kWh", estimate(forecast.House{Known: true, Debt: float32(math.Inf(1))}), estimate(forecast.House{}))
 }
+
+func TestAPreheatedHouseCoastsUnderAPartCap(t *testing.T) {
+	h := newHomes()
+	h.plan.Caps = protocol.Schedule{}.Then(start, 900).Then(end, protocol.Free)
+	for i := range h.samples {
+		h.samples[i].Swing, h.samples[i].House = 10_000, forecast.House{Known: true, Debt: -10_000}
+	}
+	h.draw = func(_ int, planned protocol.Watts) protocol.Watts {
+		if h.now >= start && h.now < start+20 {
+			return 0
+		}
+		return planned
+	}
+	h.runUntil(start)
+	h.silent = true
+	h.runUntil(end + 30)
+	h.silent = false
+	h.runUntil(end + 31)
+	r := h.report(1)
+	near(t, "draw while it is warm", r.Points[10].ActualKW, 0)
+	near(t, "draw once it has cooled", r.Points[40].ActualKW, 3.6)
+}
+
+func TestAHomeThatWasLeftOutLostNoPlan(t *testing.T) {
+	h := newHomes()
+	h.book.SetEvent(Event{ID: 1, Feeder: "F", Start: start, End: end, Admitted: 3000, Holds: true})
+	h.plan, h.leftOut = &protocol.Plan{}, true
+	h.draw = func(int, protocol.Watts) protocol.Watts { return 800 }
+	h.runUntil(start + 10)
+	h.silent = true
+	h.runUntil(end + repayMinutes + 10)
+	h.silent, h.facts = false, map[grid.Slot]Facts{}
+	for slot := range grid.Slot(len(h.samples)) {
+		h.facts[slot] = Facts{LostUntil: h.now}
+	}
+	h.runUntil(h.now + 5)
+	if r := h.report(1); r.HeldKWh != 0 {
+		t.Errorf("%.2f kWh are held", r.HeldKWh)
+	}
+}

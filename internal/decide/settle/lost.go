@@ -31,11 +31,14 @@ func (g *gap) standInForLostPlans() {
 			continue
 		}
 		r := g.row(a.ID)
+		end, told := g.toldEnd(a.ID)
+		if r.leftOut && !told { // the log has the draw, so the plan that it lacks was never made
+			continue
+		}
 		joined := !r.excused && (g.earlier == nil || !slices.Contains(g.earlier.Events, a.ID))
 		if joined {
 			g.addCut(&plan, a, from, until)
 		}
-		end, told := g.toldEnd(a.ID)
 		if told && end != 0 {
 			g.givenUp = commitment.Span{From: end, Until: max(g.givenUp.Until, a.End)}
 		}

@@ -34,6 +34,7 @@ type homes struct {
 	acknowledged *protocol.Plan
 	sent         []*protocol.Plan
 	excused      []grid.Slot
+	leftOut      bool
 	feeders      map[string]string // where that is not F
 	episodes     map[grid.Slot][]grid.Episode
 	// facts are those beside the episodes, and absent the homes that are in another shard.
@@ -82,7 +83,7 @@ func (h *homes) Facts(slot grid.Slot) Facts {
 func (h *homes) Feeder(transformer string) string { return cmp.Or(h.feeders[transformer], "F") }
 func (h *homes) Role(slot grid.Slot, event protocol.EventID) Role {
 	serves := h.Serves(slot, h.held(slot), event)
-	return Role{Planned: serves, Armed: serves}
+	return Role{Planned: serves, Armed: serves, LeftOut: h.leftOut}
 }
 func (h *homes) Serves(slot grid.Slot, plan *protocol.Plan, event protocol.EventID) bool {
 	return slices.Contains(plan.Events, event) && (event == 1 || h.samples[slot].Transformer == "T1")
