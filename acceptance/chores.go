@@ -25,9 +25,11 @@ func (o *operator) takeOn(t *audit.Transformer) {
 			o.order(ctx, x, func(server *client.Client) error { return change(ctx, server, x.Home) })
 		})
 	}
-	enrolment(schema.VerbMove, homeToMove, func(ctx context.Context, server *client.Client, home string) error {
-		return server.MoveHome(ctx, home, schema.Move{Transformer: t.ID})
-	})
+	if t.Homes[homeToMove].MappedTo != "" {
+		enrolment(schema.VerbMove, homeToMove, func(ctx context.Context, server *client.Client, home string) error {
+			return server.MoveHome(ctx, home, schema.Move{Transformer: t.ID})
+		})
+	}
 	enrolment(schema.VerbOptOut, homeToOptOut, func(ctx context.Context, server *client.Client, home string) error {
 		from := o.run.clock.start
 		return server.OptOut(ctx, home, schema.OptOut{From: from, Until: from.Add(30 * 24 * time.Hour)})

@@ -1,16 +1,14 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -23,27 +21,28 @@ const (
 	serverCount    = 5
 	portsPerServer = 4
 	peerPort       = 0 // from a server's first
+	apiPort        = 2
 	mqttPort       = 3
 	loopback       = "127.0.0.1"
 )
 
-// cluster is five server processes on loopback.
+// cluster is five server processes on loopback, and any other nodes.
 type cluster struct {
 	run     *run
 	binary  string
 	servers []*server
+
+	nodes    []*node
+	nodeDeck []nodeBlow
+	barrier  *barrier // nil if no node can be cut off
 }
 
 type server struct {
 	*cluster
-	index     int
-	program   string // the binary that it runs
-	name, dir string
-	port      int // the first of its own
-	process   *exec.Cmd
-	exited    chan struct{}
-	paused    bool
-	blocked   []string // the servers to which it sends nothing
+	process
+	index   int
+	port    int      // the first of its own
+	blocked []string // the servers to which it sends nothing
 }
 
 // found builds the binary, starts a new cluster, and points the run at it.
@@ -54,12 +53,14 @@ func found(ctx context.Context, r *run) (*cluster, error) {
 	}
 	founder := cmp.Or(r.upgradeFrom, c.binary)
 	var gateways []string
-	first := freePorts(serverCount * portsPerServer)
+	if r.plain && !r.quick() && runtime.GOOS == "linux" {
+		c.barrier = new(barrier)
+	}
+	first := freePorts((serverCount + workerCount + gatewayCount + len(r.makers)) * portsPerServer)
 	for i := range serverCount {
-		s := &server{cluster: c, index: i, name: string(rune('a' + i)), port: first + i*portsPerServer}
-		if err := s.layWires(ctx); err != nil {
-			return nil, err
-		}
+		s := &server{cluster: c, index: i, port: first + i*portsPerServer}
+		s.command, s.name = "server", string(rune('a'+i))
+		s.log, s.wires = filepath.Join(r.out, s.name+".log"), c.wiresTo(s.name, s.port)
 		c.servers = append(c.servers, s)
 		gateways = append(gateways, s.listening(mqttPort))
 	}
@@ -100,7 +101,7 @@ func (c *cluster) create(ctx context.Context, program, dir string, command ...st
 
 // host is where the servers listen.
 func (c *cluster) host() string {
-	if c.run.delay > 0 {
+	if c.run.delay > 0 || c.barrier != nil {
 		return behindWires
 	}
 	return loopback
@@ -109,16 +110,16 @@ func (c *cluster) host() string {
 func (s *server) address(port int) string   { return fmt.Sprintf("%s:%d", loopback, s.port+port) }
 func (s *server) listening(port int) string { return fmt.Sprintf("%s:%d", s.host(), s.port+port) }
 
-// layWires delays all but the devices' port. Their links have faults of their own.
-func (s *server) layWires(ctx context.Context) error {
-	if s.run.delay == 0 {
-		return nil
+// wiresTo stands at all of a node's ports but the devices'. Their links have faults of their own.
+func (c *cluster) wiresTo(name string, first int) (wires []wire) {
+	for port := first; port < first+mqttPort && c.host() == behindWires; port++ {
+		w := wire{name: name, from: fmt.Sprintf("%s:%d", loopback, port), to: fmt.Sprintf("%s:%d", behindWires, port), delay: c.run.delay}
+		if port != first+apiPort {
+			w.barrier = c.barrier
+		}
+		wires = append(wires, w)
 	}
-	var errs []error
-	for port := range mqttPort {
-		errs = append(errs, wire{s.address(port), s.listening(port), s.run.delay}.lay(ctx))
-	}
-	return errors.Join(errs...)
+	return wires
 }
 
 func execute(ctx context.Context, program string, args ...string) error {
@@ -145,72 +146,28 @@ func freePorts(count int) int {
 	}
 }
 
-// stop ends the servers, and looks for panics in their logs.
+// stop ends every process, and looks for panics in their logs.
 func (c *cluster) stop() {
+	var all []*process
 	for _, s := range c.servers {
-		if s.process != nil {
-			s.end(syscall.SIGKILL)
+		all = append(all, &s.process)
+	}
+	for _, n := range c.nodes {
+		all = append(all, &n.process)
+	}
+	for _, p := range all {
+		if p.cmd != nil {
+			p.end(syscall.SIGKILL)
 		}
-		log, _ := os.ReadFile(s.logPath())
-		if bytes.Contains(log, []byte("\ngoroutine ")) {
-			c.run.incident(audit.Progress, "%s panicked; see %s", s.name, s.logPath())
+		if p.panicked() {
+			c.run.incident(audit.Progress, "%s panicked; see %s", p.name, p.log)
 		}
 	}
 }
 
-func (s *server) logPath() string     { return filepath.Join(s.run.out, s.name+".log") }
 func (s *server) store() string       { return filepath.Join(s.dir, "store") }
 func (s *server) oldStore() string    { return s.dir + "-old-store" }
 func (s *server) api() *client.Client { return s.run.each[s.index] }
 
 // next returns the server that many places on, going round.
 func (s *server) next(places int) *server { return s.servers[(s.index+places)%serverCount] }
-
-func (s *server) start() error {
-	log, err := os.OpenFile(s.logPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	process := exec.Command(s.program, "server", "--dir", s.dir, "--stop-with-stdin")
-	process.Stdout, process.Stderr = log, log
-	if _, err := process.StdinPipe(); err != nil {
-		return err
-	}
-	if err := process.Start(); err != nil {
-		return err
-	}
-	exited := make(chan struct{})
-	s.process, s.exited = process, exited
-	go func() {
-		_ = process.Wait() // most servers are killed
-		close(exited)
-	}()
-	return nil
-}
-
-func (s *server) running() bool {
-	select {
-	case <-s.exited:
-		return false
-	default:
-		return true
-	}
-}
-
-func (s *server) awaitExit(reason string) error {
-	select {
-	case <-s.exited:
-		return nil
-	case <-time.After(recoveryLimit):
-		return fmt.Errorf("%s, and it did not exit", reason)
-	}
-}
-
-// signal does nothing to a server that has exited.
-func (s *server) signal(signal syscall.Signal) { _ = s.process.Process.Signal(signal) }
-
-func (s *server) end(signal syscall.Signal) {
-	s.signal(signal)
-	<-s.exited
-}

@@ -78,6 +78,12 @@ func (r *run) readCopy(ctx context.Context, holder string) (err error) {
 	if err != nil {
 		return fmt.Errorf("read the record from %s: %w", holder, err)
 	}
+	if f := r.history.Sampled; f != nil {
+		evidence, err := r.readEvidence(ctx, f.Event)
+		if held.LeftOut = audit.LeftOut(evidence); err != nil {
+			return fmt.Errorf("read the evidence from %s: %w", holder, err)
+		}
+	}
 	if r.winter {
 		if held.Books, err = r.readBooks(ctx); err != nil {
 			return fmt.Errorf("read the orders and statements of %s: %w", holder, err)

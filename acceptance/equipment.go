@@ -23,6 +23,8 @@ var nameplates = map[audit.Kind]struct {
 }{
 	audit.Heater:     {"heat_pump", heatPump.Rated, ","},
 	audit.HubHeater:  {"heat_pump", heatPump.Rated, ","},
+	audit.Ecobee:     {"heat_pump", heatPump.Rated, ","},
+	audit.OpenADR:    {"heat_pump", heatPump.Rated, ","},
 	audit.WallHeater: {"resistance", heatPump.Rated, ","},
 	audit.Battery:    {"battery", battery.Rated, fmt.Sprintf("%d,%d", batteryWh/1000, reserveWh/1000)},
 	audit.Tank:       {"water_heater", tank.Rated, fmt.Sprintf("%d,%g", tank.Capacity/1000, tankFloorWh/1000.0)},

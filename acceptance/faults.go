@@ -32,7 +32,7 @@ type blow struct {
 // A fault harms one server, and returns the way to undo that even if it failed part way.
 type fault func(b blow) (undo func() error, err error)
 
-const powerCycle = "power-cycle"
+const powerCycle = audit.PowerCycle
 
 // alone reports whether a fault is dealt with no other, because it involves all the servers or picks its own.
 func alone(kind string) bool {
@@ -54,7 +54,7 @@ func disabled(hand []string) (count int) {
 
 var faults = map[string]fault{
 	"kill":                blow.kill,
-	"terminate":           func(b blow) (func() error, error) { b.end(syscall.SIGTERM); return b.start, nil },
+	"terminate":           blow.terminate,
 	"pause":               blow.pause,
 	"isolate":             func(b blow) (func() error, error) { return b.partition(true, true) },
 	"mute":                func(b blow) (func() error, error) { return b.partition(true, false) },
@@ -117,7 +117,7 @@ func (c *cluster) torment(ctx context.Context, until, cutEnd time.Time) {
 	}
 }
 
-// round applies faults, requires the other servers to go on working, and waits for the cluster to mend.
+// round applies faults to servers and to other nodes, requires the other servers to go on working, and waits for the cluster to mend.
 func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string, hold time.Duration) error {
 	order := random.Perm(len(c.servers))
 	if random.IntN(2) == 0 {
@@ -135,6 +135,15 @@ func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string, h
 		}
 	}
 	var undos []func() error
+	nodeHand := c.nodeHand(c.run.random(fmt.Sprint("nodes", random.Uint64())))
+	for _, b := range nodeHand {
+		c.run.fault("%s %s", b.name, b.victim.name)
+		undo, err := b.deal(ctx, b.victim)
+		if err != nil {
+			c.run.incident(audit.Nodes, "%s %s failed: %v", b.name, b.victim.name, err)
+		}
+		undos = append(undos, undo)
+	}
 	for i, kind := range hand {
 		victim := c.servers[order[i]]
 		c.run.fault("%s %s", kind, victim.name)
@@ -152,6 +161,7 @@ func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string, h
 			sound = c.servers[order[len(hand)]]
 		}
 		c.requireService(ctx, sound, hand)
+		c.requireMissed(ctx, sound, nodeHand)
 	}
 	for _, undo := range slices.Backward(undos) {
 		if err := undo(); err != nil {
@@ -161,11 +171,11 @@ func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string, h
 	err := c.run.awaitWhole(ctx)
 	for _, s := range c.servers {
 		if !s.running() {
-			c.run.incident(audit.Progress, "%s stopped (%s) after %v; see %s", s.name, s.process.ProcessState, hand, s.logPath())
+			c.run.incident(audit.Progress, "%s stopped (%s) after %v; see %s", s.name, s.cmd.ProcessState, hand, s.log)
 			err = errors.Join(s.startEmpty(), c.run.awaitWhole(ctx))
 		}
 	}
-	return err
+	return errors.Join(err, c.awaitNodes(ctx))
 }
 
 // putLeaderFirst aims the first fault at the server that leads the control group.
@@ -201,31 +211,6 @@ func (c *cluster) requireService(ctx context.Context, sound *server, hand []stri
 	if err != nil {
 		c.run.incident(audit.Progress, "with a sound majority, %s did not serve for %s during %v: %v", sound.name, serviceLimit, hand, err)
 	}
-}
-
-func (b blow) kill() (func() error, error) {
-	b.end(syscall.SIGKILL)
-	return b.start, nil
-}
-
-func (b blow) pause() (func() error, error) {
-	b.signal(syscall.SIGSTOP)
-	b.paused = true
-	return func() error {
-		b.signal(syscall.SIGCONT)
-		b.paused = false
-		return nil
-	}, nil
-}
-
-// vanish is a machine's loss of power as others see it: silence, with no connection closed until it is back.
-func (b blow) vanish() (func() error, error) {
-	_, err := b.pause()
-	return func() error {
-		b.end(syscall.SIGKILL)
-		b.paused = false
-		return b.start()
-	}, err
 }
 
 // inject sends a fault that is safe to repeat. A server that is down or paused is left alone.

@@ -22,6 +22,10 @@ const (
 	steadyRegion = "steady" // has one event, which nobody changes
 	spareRegion  = "spare"  // has none until the faults are over
 	busyRegion   = "busy"
+
+	timedRegion    = "timed"    // is busy too, and most of its thermostats are behind bridges
+	followedRegion = "followed" // has one event, whose target keeps moving
+	sampledRegion  = "sampled"  // has one event, with a holdout
 )
 
 var regions = []string{steadyRegion, spareRegion, busyRegion, busyRegion, busyRegion, busyRegion}
@@ -94,6 +98,39 @@ func (r *run) layOut() {
 	for i, t := range busy {
 		t.Homes[homeToMove].MappedTo = busy[(i+pick(random, []int{1, transformersPerFeeder}))%len(busy)].ID
 	}
+	if !r.plain {
+		return
+	}
+	timedFeeders, followedFeeders, sampledFeeders := 2, 4, 12
+	if r.quick() {
+		timedFeeders, followedFeeders, sampledFeeders = 1, 1, 0
+	}
+	r.layOutRegion(timedRegion, timedFeeders, []audit.Kind{audit.Ecobee, audit.OpenADR, audit.Ecobee, audit.OpenADR, audit.Heater})
+	r.layOutRegion(followedRegion, followedFeeders, []audit.Kind{audit.Heater})
+	r.layOutRegion(sampledRegion, sampledFeeders, []audit.Kind{audit.Heater})
+}
+
+// layOutRegion adds roomy transformers, whose homes take some kinds of heater by turns.
+func (r *run) layOutRegion(region string, feeders int, kinds []audit.Kind) {
+	random := r.random(region)
+	for i := range feeders * transformersPerFeeder {
+		t := &audit.Transformer{
+			ID:     fmt.Sprintf("%s%s-t%d", r.prefix, region, i),
+			Feeder: fmt.Sprintf("%s%s-f%d", r.prefix, region, i/transformersPerFeeder),
+			Region: r.prefix + region,
+			Limit:  pick(random, []protocol.Watts{75, 100}) * 1000 * 98 / 100,
+			Other:  homesPerTransformer * steadyOther,
+		}
+		for j := range homesPerTransformer {
+			id, kind := fmt.Sprintf("%s-h%d", t.ID, j), kinds[(i+j)%len(kinds)]
+			home := &audit.Home{ID: id, Medical: random.Float64() < 0.02, Devices: []*audit.Device{{ID: id + "-heat", Kind: kind}}}
+			if random.Float64() < 0.15 && kind == audit.Heater {
+				home.Devices = append(home.Devices, &audit.Device{ID: id + "-battery", Kind: audit.Battery})
+			}
+			t.Homes = append(t.Homes, home)
+		}
+		r.history.Transformers = append(r.history.Transformers, t)
+	}
 }
 
 // regions names all that the fleet has.
@@ -107,5 +144,5 @@ func (r *run) regions() (scope schema.Scope) {
 }
 
 func (r *run) busy() []*audit.Transformer {
-	return slices.DeleteFunc(slices.Clone(r.history.Transformers), func(t *audit.Transformer) bool { return t.Region != r.prefix+busyRegion })
+	return r.history.In(r.prefix + busyRegion)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -43,8 +44,9 @@ type home struct {
 	now     time.Time
 	moment  moment
 	house   house
-	twins   []house // with no plans. All but the first start elsewhere in their cycles
-	units   []*unit // the heater's comes first
+	twins   []house     // with no plans. All but the first start elsewhere in their cycles
+	units   []*unit     // the heater's comes first
+	timed   *thermostat // in place of any unit
 	silent  bool
 	off     time.Time // since when its devices have had no power, or its hub has been dead
 }
@@ -84,6 +86,13 @@ func (r *run) startHomes(ctx context.Context, running *sync.WaitGroup) error {
 				twin.plugged = h.house.plugged
 				h.twins = append(h.twins, twin)
 			}
+			homes[t] = append(homes[t], h)
+			if i := slices.IndexFunc(r.makers, func(m maker) bool { return log.Has(m.kind()) }); i >= 0 {
+				wall := device.Thermostat{Spec: heatPump, Running: h.house.heating, Calling: h.house.heating}
+				h.timed = &thermostat{maker: r.makers[i], log: log.Devices[0], wall: wall, ticked: h.now.Truncate(tick)}
+				running.Go(func() { h.live(ctx) })
+				continue
+			}
 			for _, deviceLog := range log.Devices {
 				h.units = append(h.units, &unit{home: h, log: deviceLog, equipment: newEquipment(deviceLog.Kind), dialer: dialer, password: passwords[deviceLog.ID], asked: map[uint64]time.Time{}})
 			}
@@ -96,7 +105,6 @@ func (r *run) startHomes(ctx context.Context, running *sync.WaitGroup) error {
 			case *hubHeater:
 				e.wall.Running, e.wall.Calling = h.house.heating, h.house.heating
 			}
-			homes[t] = append(homes[t], h)
 			running.Go(func() { h.live(ctx) })
 		}
 	}
@@ -167,6 +175,9 @@ func (h *home) do(act func()) {
 		twins[i] = h.twins[i].runFree(h.moment, passed)
 	}
 	var drawnWh float64
+	if h.timed != nil {
+		drawnWh = float64(h.timed.watts()) * passed.Hours()
+	}
 	for _, u := range h.units {
 		wh := float64(u.watts) * passed.Hours()
 		drawnWh += wh
@@ -182,6 +193,9 @@ func (h *home) do(act func()) {
 }
 
 func (h *home) supply() (s supply) {
+	if h.timed != nil {
+		s.heat = h.timed.watts()
+	}
 	for _, u := range h.units {
 		switch u.log.Kind {
 		case audit.Heater, audit.HubHeater:
@@ -232,6 +246,10 @@ func (h *home) tick() {
 		h.revive()
 	}
 	var total protocol.Watts
+	if h.timed != nil {
+		h.timed.tick(h)
+		total = h.timed.watts()
+	}
 	for _, u := range h.units {
 		u.draw(u.equipment.step(u))
 		total += u.watts
@@ -257,6 +275,9 @@ func (h *home) meddle() {
 	case h.silent && happens(meanSilence), !h.silent && happens(meanToSilence):
 		h.silent = !h.silent
 	case h.run.winter && happens(winterOverride), !h.run.winter && happens(meanToOverride):
+		if h.timed != nil {
+			h.timed.dismissed = h.timed.log.OffsetAt(h.now) > 0
+		}
 		for _, u := range h.units {
 			if u.follower.Override(h.timer(), 0) {
 				u.report()

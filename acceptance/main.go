@@ -24,7 +24,10 @@ import (
 	"northmere.example/rebound/acceptance/audit"
 )
 
-const findingsShown = 8 // for each promise
+const (
+	findingsShown = 8 // for each promise
+	usualHomes    = 2400
+)
 
 type options struct {
 	seed     uint64
@@ -42,13 +45,19 @@ type options struct {
 	hubs     bool
 
 	upgradeFrom string
+
+	// plain is the usual kind of run, which alone has bridges, moving targets and a holdout.
+	plain bool
 }
+
+// quick reports whether the run is to be light: with too few homes for a holdout, and no wires to cut nodes off.
+func (o options) quick() bool { return o.homes < usualHomes }
 
 func main() {
 	var o options
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the fleet, the operators' requests and the faults")
 	flag.DurationVar(&o.length, "length", 4*time.Minute, "how long faults and operators go on, in real time")
-	flag.IntVar(&o.homes, "homes", 2400, "the size of the fleet, rounded up to a multiple of 600")
+	flag.IntVar(&o.homes, "homes", usualHomes, "the size of the fleet, rounded up to a multiple of 600, besides the regions for timed holds, a moving target and a holdout")
 	flag.Float64Var(&o.speed, "speed", 0, "how many times as fast the cluster's clock runs (default 20, or 150 with -winter)")
 	flag.StringVar(&o.out, "out", "", "an empty `directory` for logs and the history (default a temporary one)")
 	flag.StringVar(&o.faults, "faults", "", "only these `kinds` of fault, separated by commas (default all)")
@@ -88,6 +97,7 @@ func obtain(o options) (history *audit.History, err error) {
 	if slices.Contains(kinds[slices.Index(kinds, true)+1:], true) {
 		return nil, errors.New("give only one of -winter, -hubs, -upgrade-from, -restore and -profile")
 	}
+	o.plain = !slices.Contains(kinds, true)
 	if o.hubs {
 		o.speed, o.faults = 1, cmp.Or(o.faults, winterFaults)
 	}

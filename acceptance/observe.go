@@ -65,6 +65,8 @@ func (r *run) look(ctx context.Context, server *client.Client, random *rand.Rand
 		}
 		r.note(func(h *audit.History) { h.Polls = append(h.Polls, poll) })
 	}
+	r.pollLive(ctx, server)
+	r.askOutstanding(ctx, server, random)
 	t := pick(random, r.history.Transformers).ID
 	switch random.IntN(4) {
 	case 0:
@@ -129,6 +131,11 @@ func (r *run) collect(ctx context.Context) (err error) {
 	})
 	if h.Actions, err = readRecord(ctx, r.admin, schema.RecordQuery{}); err != nil {
 		return fmt.Errorf("read operators' actions: %w", err)
+	}
+	if r.plain {
+		if err := r.collectRows(ctx); err != nil {
+			return err
+		}
 	}
 	return r.eachTransformer(func(i int, t *audit.Transformer) error {
 		r.admin.Prefer(r.config.Servers[i%len(r.each)])

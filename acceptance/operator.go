@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,16 +39,11 @@ type request func(server *client.Client) (schema.Event, error)
 func (r *run) hireOperators(ctx context.Context) ([]*operator, error) {
 	var operators []*operator
 	for i := range operatorCount {
-		o := &operator{run: r, name: fmt.Sprintf("%soperator%d", r.prefix, i)}
-		o.random = r.random(o.name)
-		token, err := r.admin.PutOperator(ctx, schema.Operator{Name: o.name, Role: schema.RoleOperator})
+		o, err := r.hire(ctx, fmt.Sprint("operator", i), schema.RoleOperator, busyRegion)
 		if err != nil {
 			return nil, err
 		}
-		if o.servers, err = r.clientsFor(token.Token); err != nil {
-			return nil, err
-		}
-		o.busy, o.freezes = r.busy(), i == 0
+		o.freezes = i == 0
 		for j := i; j < len(o.busy) && !r.restore; j += operatorCount {
 			o.takeOn(o.busy[j])
 		}
@@ -55,6 +51,26 @@ func (r *run) hireOperators(ctx context.Context) ([]*operator, error) {
 		operators = append(operators, o)
 	}
 	return operators, nil
+}
+
+// hire adds an operator who looks after one region.
+func (r *run) hire(ctx context.Context, name string, role schema.Role, region string) (*operator, error) {
+	o := &operator{run: r, name: r.prefix + name, random: r.random(name), busy: r.history.In(r.prefix + region)}
+	token, err := r.admin.PutOperator(ctx, schema.Operator{Name: o.name, Role: role})
+	if err == nil {
+		o.servers, err = r.clientsFor(token.Token)
+	}
+	return o, err
+}
+
+// A task keeps an operator busy during the storm.
+type task func(ctx context.Context, until time.Time)
+
+func tasksOf(operators []*operator) (tasks []task) {
+	for _, o := range operators {
+		tasks = append(tasks, o.work)
+	}
+	return tasks
 }
 
 func (o *operator) work(ctx context.Context, until time.Time) {
@@ -84,20 +100,25 @@ func (o *operator) work(ctx context.Context, until time.Time) {
 	}
 }
 
-// someEvent picks one of the last events that any operator had admitted in the busy region.
-func (o *operator) someEvent() (event protocol.EventID) {
+// someEvent picks one of the last events that any operator had admitted on the feeders of this one's region.
+func (o *operator) someEvent() protocol.EventID {
+	if events := o.recentEvents(); len(events) > 0 {
+		return pick(o.random, events).ID
+	}
+	return 0
+}
+
+func (o *operator) recentEvents() (events []schema.Event) {
 	o.run.note(func(h *audit.History) {
-		var ids []protocol.EventID
 		for _, x := range h.Exchanges {
-			if told := x.Acknowledged(); x.Verb == schema.VerbCall && len(told) > 0 && told[0].Event.AdmittedKW > 0 && told[0].Event.ID != h.Steady {
-				ids = append(ids, told[0].Event.ID)
+			if told := x.Acknowledged(); (x.Verb == schema.VerbCall || x.Verb == audit.VerbAmend) && len(told) > 0 && told[0].Event.AdmittedKW > 0 {
+				if slices.ContainsFunc(o.busy, func(t *audit.Transformer) bool { return slices.Contains(told[0].Event.Call.Scope, t.Feeder) }) {
+					events = append(events, told[0].Event)
+				}
 			}
 		}
-		if len(ids) > 0 {
-			event = pick(o.random, ids[max(0, len(ids)-12):])
-		}
 	})
-	return event
+	return events[max(0, len(events)-12):]
 }
 
 // callAlone calls a moderate event on a region that has no other.

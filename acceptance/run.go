@@ -39,6 +39,7 @@ type run struct {
 
 	streets        []*street
 	openADRProgram string
+	makers         []maker
 
 	calm   atomic.Bool  // the devices' links are perfect, and residents leave them alone
 	outage atomic.Int64 // homes whose number this divides are disconnected; zero for none
@@ -49,6 +50,11 @@ type run struct {
 
 func perform(ctx context.Context, o options) (*audit.History, error) {
 	r := &run{options: o, prefix: fmt.Sprintf("s%d-", o.seed)}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if o.plain {
+		r.makers = []maker{newEcobee(o.seed), newVEN(r)}
+	}
 	var local *cluster
 	var err error
 	if o.profile == "" {
@@ -68,6 +74,11 @@ func perform(ctx context.Context, o options) (*audit.History, error) {
 	if err := r.enrol(ctx); err != nil {
 		return nil, fmt.Errorf("enrol the fleet: %w", err)
 	}
+	if o.plain || o.winter {
+		if err := local.addNodes(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.play(ctx, local); err != nil {
 		// What was seen so far still helps to explain it.
 		for _, incident := range r.history.Incidents {
@@ -77,6 +88,9 @@ func perform(ctx context.Context, o options) (*audit.History, error) {
 	}
 	if err := r.collect(ctx); err != nil {
 		return nil, err
+	}
+	if local != nil {
+		local.removeNodes(ctx)
 	}
 	if err := r.readReplicas(ctx); err != nil {
 		r.incident(audit.Progress, "cannot read every server's copy: %v", err)
@@ -129,36 +143,53 @@ func (r *run) play(ctx context.Context, local *cluster) error {
 	if r.winter {
 		return local.playWinter(running, operators, &background)
 	}
+	if r.plain {
+		if err := r.receiveNotices(ctx); err != nil {
+			return fmt.Errorf("turn notices on: %w", err)
+		}
+	}
 	sleep(ctx, 20*time.Second)
 	r.probeInterface(ctx)
 	stormMin := int(r.length.Minutes() * r.clock.speed)
 	steady := operators[0].callAlone(ctx, steadyRegion, min(max(stormMin/2, 5), 180))
 	r.history.Steady = steady.ID
 	background.Go(func() { r.observe(running) })
+	var newer *specialists
+	if r.plain {
+		if newer, err = r.hireSpecialists(ctx, stormMin); err != nil {
+			return fmt.Errorf("add operators: %w", err)
+		}
+		background.Go(func() { r.followLive(running) })
+	}
 
-	r.storm(ctx, local, operators, steady.End)
+	r.storm(ctx, local, append(newer.tasks(), tasksOf(operators)...), steady.End)
 	if err := r.awaitWhole(ctx); err != nil {
 		return fmt.Errorf("no progress after the faults: %w", err)
 	}
 	// A freeze that got no answer may have taken effect after the request to end it.
 	operators[0].freeze(ctx, schema.VerbUnfreeze)
 	r.calm.Store(true)
+	var closing sync.WaitGroup
+	if newer != nil {
+		closing.Go(func() { newer.close(ctx) })
+	}
 	sleep(ctx, 20*time.Second) // the longest that a device waits to reconnect
-	r.history.Calm = r.clock.now()
+	r.note(func(h *audit.History) { h.Calm = r.clock.now() })
 	last := operators[0].callAlone(ctx, spareRegion, 30)
 	r.history.Last = last.ID
 	log.Print("the cluster is whole; running a last event")
 	sleep(ctx, max(r.clock.real(last.Call.Start.Add(6*time.Minute).Sub(r.clock.now())), 45*time.Second))
-	r.history.Ended = r.clock.now()
+	closing.Wait()
+	r.note(func(h *audit.History) { h.Ended = r.clock.now() })
 	return ctx.Err()
 }
 
-func (r *run) storm(ctx context.Context, local *cluster, operators []*operator, cutEnd time.Time) {
+func (r *run) storm(ctx context.Context, local *cluster, tasks []task, cutEnd time.Time) {
 	log.Printf("the storm begins, and lasts %s", r.length)
 	until := time.Now().Add(r.length)
 	var parts sync.WaitGroup
-	for _, operator := range operators {
-		parts.Go(func() { operator.work(ctx, until) })
+	for _, task := range tasks {
+		parts.Go(func() { task(ctx, until) })
 	}
 	parts.Go(func() { r.cutLinks(ctx, until) })
 	if r.restore {

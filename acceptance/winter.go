@@ -105,7 +105,7 @@ func (o *operator) callPeaks(ctx context.Context) (peaks []schema.Event) {
 }
 
 func (o *operator) amend(ctx context.Context, event schema.Event, amendment schema.Amendment) {
-	o.order(ctx, &audit.Exchange{Operator: o.name, Verb: "amend"}, func(server *client.Client) error {
+	o.order(ctx, &audit.Exchange{Operator: o.name, Verb: audit.VerbAmend}, func(server *client.Client) error {
 		result, err := server.Change(ctx, event.ID, schema.ChangeRequest{RequestID: o.name + "-amend", Amend: &amendment})
 		if err == nil {
 			o.run.note(func(h *audit.History) { h.Winter.Peaks = append(h.Winter.Peaks, result.Event) })

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -18,8 +17,10 @@ const (
 	segmentsInWire = 128
 )
 
-// wire carries TCP connections to one port of a server, as a distant and lossy network would.
+// wire carries TCP connections to one port of a node. With a delay, it does so as a distant and lossy network would.
 type wire struct {
+	name     string // of the node
+	barrier  *barrier
 	from, to string
 	delay    time.Duration // each way, with up to half as much again of jitter
 }
@@ -29,43 +30,58 @@ type segment struct {
 	bytes []byte
 }
 
-// lay accepts connections until the run ends.
-func (w wire) lay(ctx context.Context) error {
-	listener, err := net.Listen("tcp", w.from)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, func() { listener.Close() })
-	go func() {
-		for {
-			caller, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go w.connect(caller)
+// layAll accepts connections until the wires are taken up. Callers are then refused, as they would be by the node's host.
+func layAll(wires []wire) (takeUp func(), err error) {
+	var listeners []net.Listener
+	takeUp = func() {
+		for _, listener := range listeners {
+			listener.Close()
 		}
-	}()
-	return nil
+	}
+	for _, w := range wires {
+		listener, err := net.Listen("tcp", w.from)
+		if err != nil {
+			takeUp()
+			return nil, err
+		}
+		listeners = append(listeners, listener)
+		go w.accept(listener)
+	}
+	return takeUp, nil
+}
+
+func (w wire) accept(listener net.Listener) {
+	for {
+		caller, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go w.connect(caller)
+	}
 }
 
 func (w wire) connect(caller net.Conn) {
+	c := call{w.name, ports{caller.RemoteAddr().(*net.TCPAddr).Port, caller.LocalAddr().(*net.TCPAddr).Port}, time.Now()}
+	w.barrier.pass(c)
 	called, err := net.Dial("tcp", w.to)
 	if err != nil {
 		caller.Close()
 		return
 	}
-	go w.carry(caller, called)
-	w.carry(called, caller)
+	go w.carry(c, caller, called)
+	w.carry(c, called, caller)
 }
 
 // carry copies one direction. TCP hides a lost packet, so loss is a wait that holds up all behind it.
-func (w wire) carry(source, sink net.Conn) {
+func (w wire) carry(c call, source, sink net.Conn) {
 	inFlight := make(chan segment, segmentsInWire)
 	defer close(inFlight)
 	go func() {
 		defer sink.Close()
+		defer w.barrier.pass(c)
 		for s := range inFlight {
 			time.Sleep(time.Until(s.due))
+			w.barrier.pass(c)
 			_, _ = sink.Write(s.bytes) // if it is broken, the other direction closes the source
 		}
 	}()
@@ -76,7 +92,7 @@ func (w wire) carry(source, sink net.Conn) {
 			return
 		}
 		wait := w.delay + rand.N(w.delay/2+1)
-		if rand.Float64() < lossRate {
+		if w.delay > 0 && rand.Float64() < lossRate {
 			wait += retransmission
 		}
 		inFlight <- segment{time.Now().Add(wait), slices.Clone(buffer[:n])}

@@ -129,3 +129,50 @@ Sparing a leaver whose successor is heard at its address passes that seed, and w
 Its new check of releases failed three runs, each during a partition with a bridge. The answer to a change waits 3 s for the shards and then succeeds, since the change is durable.
 But the control group's leader calls a shard's owner directly, so the home stayed held until the link healed, up to 11 s after the operator was told that it was free.
 A release now succeeds only once its shard has it. Sending such calls through a third server was not built, so they still wait for the link.
+
+## A sixth pass: workers, bridges, targets and the holdout
+
+**Problem.** Six features had come since the last pass, and the check knew none of them. It also had no gateway of its own, and never tried the OpenADR driver, an accepted new target or a holdout on real servers. The promises were listed again from the manual, and [the README](../acceptance/README.md) has each with its rule, or the reason that it has none.
+
+**The old workload is still all there.** The four operators, their regions and the servers' deck are as they were. New regions, operators and a second deck for the other nodes were added beside them.
+
+### Choices
+
+| Question | Tried | Chosen |
+|---|---|---|
+| What to record of a timed thermostat | Listening on its connection, as the simulator does, needs the bridge's debug log for the answers | Only what it truly stored, against the record. A false answer then shows as a hold that the ledger had stopped counting |
+| A client for OpenADR | The driver's tests have one that answers at once | One written from the manual, which passes a change on up to 90 s later, or when the link returns |
+| How to cut a gateway or a worker off | The product can block only links between servers. So wires stand at every address, and hold up the victim's connections. TLS hides whose those are | See the next row |
+| How to tell whose a connection is | `/proc/net/tcp`, under one lock: servers lost their majority in two of three cut-offs. With known calls exempt: once in three runs, since one read took 7 s beside 20,000 sockets, and a deaf server's peers reopen their streams | Asking the child's own sockets, by `pidfd_getfd`. The same seed and faults then served within 7 s |
+| Where the holdout is | In the event whose target moves: it was gone in both runs, since a raise takes the room back, as the manual says | An event of its own, so that every full run has one |
+| What CI runs | | 200 more homes and all the nodes, but no wires and no holdout. A wire adds a turn of the checker's own scheduler to every heartbeat |
+
+### What it found
+
+| Finding | How it showed |
+|---|---|
+| The OpenADR driver went by its host's wall clock | Every reading was refused as being in the future, and no hold was booked |
+| Any forced gate threw an event's holdout away | In three runs of three, the report was `modelled`. The two that were read had −0.4 kWh held, and no row that anybody could rule on. One said 514 kWh for a true 583 |
+| A server that was just back from a pause or a partition gave old targets in a `good` sample | 160 kW for 60, and a target for an event that had been cancelled four minutes before. Three polls in two runs |
+| After all servers restart, answers are dated by the last time that was known | Up to 12 minutes before the devices gave them. The manual now says so |
+| A write crossed a dismissal that the bridge had just noted | The new hold stood for 50 s, and was then removed |
+| A call just after a restart booked caps for a thermostat that takes only holds | One of 80. The bridge declined it, as the protocol says |
+
+**The console's estimate** was tried in a browser, on three real servers with 54,000 homes. It came in 0.4 s and the preview in 1.5, and no call could be made meanwhile. By the command line, four estimates were 0.1 to 0.4% above their previews.
+
+### Rules that were wrong at first
+
+| Rule | Why |
+|---|---|
+| A stored hold begins when its plan's does | One that is written later begins then |
+| One plan counts a hold for all the time that it is stored | Several in a row can have the same hold |
+| A change that is in force frees a home at once | A plan under way cannot change for three minutes, and a hold for longer |
+| A notice is of an event with some kW | An emergency cut can be admitted with none |
+| No timed thermostat is issued caps | The protocol provides for that. The rule is now that none is acknowledged |
+
+**That the rules can fail.** Each has a doctored history. A bridge that was made to acknowledge at its first look broke `holds` 45 times in a quick run, and `record` 48 times. One that did not wait for an older hold to go was not caught by one. Probably no look fell in the minute or two for which both holds stood.
+
+### The older checker
+
+A checker in Python, from outside the project, had rules that this one lacked. Those on amendments, shapes, repeats' answers, expected revisions, outstanding homes, settlement rows and notices are now here, in the manual's present terms. Two of its stale rules were dropped: a notice's account, and that no ended event is booked, which the manual now allows for a home that joins a recovery.
+Its rules on roles, delayed edits, revocations and ratings were not brought over.

@@ -15,6 +15,7 @@ type Copy struct {
 	Actions []schema.Entry
 	Records map[string][]schema.Entry // by transformer
 	Agreed  []string                  // the transformers whose records were found sound, and not kept
+	LeftOut []string                  // the sampled event's holdout
 	Books   Books                     // in a winter run
 }
 
@@ -37,6 +38,9 @@ func (v *Verdict) checkCopy(h *History, held Copy) {
 			return reflect.DeepEqual(event, other)
 		})
 		v.expect(same, Durability, "%s lacks event %d, or has it wrong", held.Holder, event.ID)
+	}
+	if f := h.Sampled; f != nil {
+		v.expect(slices.Equal(held.LeftOut, LeftOut(f.Evidence)), Holdout, "%s has another holdout of event %d than the final account", held.Holder, f.Event)
 	}
 	v.expect(begins(h.Actions, held.Actions), Durability, "%s has other actions by operators than the final account", held.Holder)
 	for _, t := range h.Transformers {

@@ -32,6 +32,13 @@ func (v *Verdict) checkDevices(h *History, t *Transformer, records map[string][]
 		v.expect(home.DeepestC <= floorC, Residents, "%s fell %.2f °C below its setpoint", home.ID, home.DeepestC)
 		v.expect(home.WarmestC <= ceilingC, Residents, "%s rose %.2f °C above its setpoint", home.ID, home.WarmestC)
 		for _, device := range home.Devices {
+			if device.timed() {
+				v.checkHolds(h, home, device, records[device.ID])
+				for _, b := range h.bookings(records[device.ID]) {
+					v.checkPlanEvents(places, device, *b.Plan, events)
+				}
+				continue
+			}
 			restrained := home.Medical && slices.ContainsFunc(device.Sent, func(p protocol.Plan) bool { return !h.onlyFences(p, records[device.ID]) })
 			v.expect(!restrained, Residents, "%s is in a medical home and was sent a plan", device.ID)
 			for _, plan := range device.Sent {
@@ -63,6 +70,10 @@ func (v *Verdict) checkVersion(d *Device, plan protocol.Plan) {
 
 func (v *Verdict) checkPlan(places []*Transformer, d *Device, plan protocol.Plan, events map[protocol.EventID]schema.Event) {
 	v.checkVersion(d, plan)
+	v.checkPlanEvents(places, d, plan, events)
+}
+
+func (v *Verdict) checkPlanEvents(places []*Transformer, d *Device, plan protocol.Plan, events map[protocol.EventID]schema.Event) {
 	for _, id := range plan.Events {
 		event := events[id]
 		v.expect(event.Decision == schema.Admitted || event.Decision == schema.ScaledDown, Admission,

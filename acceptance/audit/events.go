@@ -26,6 +26,13 @@ func (v *Verdict) checkExchanges(h *History, events map[protocol.EventID]schema.
 			v.checkCall(h, x)
 		case schema.VerbExtend, schema.VerbShorten, schema.VerbCancel:
 			v.checkChange(x, events[x.Event])
+		case schema.VerbRetarget:
+			v.checkChange(x, events[x.Event])
+			v.checkTarget(x, events[x.Event])
+		case VerbAmend:
+			if h.Winter == nil { // or else checkPeaks judges it
+				v.checkAmendment(h, x, events[x.Event])
+			}
 		case schema.VerbDerate:
 			v.checkDerate(h, x)
 		case schema.VerbMove, schema.VerbOptOut, schema.VerbUnenrol:
@@ -33,6 +40,7 @@ func (v *Verdict) checkExchanges(h *History, events map[protocol.EventID]schema.
 		}
 		if x.RequestID != "" {
 			v.checkAction(h, x)
+			v.checkRepeats(x)
 		}
 		v.checkReads(h, x)
 	}
@@ -60,6 +68,22 @@ func (v *Verdict) checkOnce(x *Exchange, promise Promise, where string, count in
 		x.Verb, x.RequestID, count, where, len(x.Attempts), len(x.Acknowledged()), last.Code, last.Message)
 }
 
+// checkRepeats requires every repeat of a request to get the first answer, and a change that expects a revision to follow it.
+func (v *Verdict) checkRepeats(x *Exchange) {
+	answers := x.Acknowledged()
+	for _, a := range x.Attempts {
+		switch a.Code {
+		case "":
+			first := answers[0].Event
+			v.expect(a.Event.ID == first.ID && a.Event.Revision == first.Revision, Durability,
+				"%s was answered with revision %d of event %d, and again with %d of %d", x.RequestID, first.Revision, first.ID, a.Event.Revision, a.Event.ID)
+			v.expect(x.Expected == 0 || a.Event.Revision == x.Expected+1, Durability, "%s expected revision %d, and made %d", x.RequestID, x.Expected, a.Event.Revision)
+		case schema.Conflict, schema.NotFound, schema.Invalid:
+			v.expect(len(answers) == 0, Durability, "%s was both taken and refused: %s", x.RequestID, a.Message)
+		}
+	}
+}
+
 func (v *Verdict) checkCall(h *History, x *Exchange) {
 	count := 0
 	for _, event := range h.Events {
@@ -69,7 +93,7 @@ func (v *Verdict) checkCall(h *History, x *Exchange) {
 		count++
 		v.expect(event.CalledBy == x.Operator, Record, "event %d was called by %s, not %s", event.ID, x.Operator, event.CalledBy)
 		if x.Verb == schema.VerbCall {
-			v.expect(event.Call.Start.Equal(x.Call.Start) && event.Call.DurationMin == x.Call.DurationMin &&
+			v.expect(event.Call.Start.Equal(x.Call.Start) && event.Call.Length() == x.Call.Length() && slices.Equal(event.Call.Shape, x.Call.Shape) &&
 				event.Call.AskKWPerHome == x.Call.AskKWPerHome, Durability, "event %d was called as %+v, not %+v", event.ID, x.Call, event.Call)
 		}
 		for _, attempt := range x.Acknowledged() {
@@ -126,10 +150,13 @@ func (v *Verdict) checkAction(h *History, x *Exchange) {
 	count := 0
 	for _, entry := range h.Actions {
 		if action := entry.Action; action != nil && action.RequestID == x.RequestID {
+			if x.Verb == VerbAmend && action.Verb == schema.VerbCancel {
+				continue // of the event that it replaces
+			}
 			count++
 			// Releases are forced, so one is refused only for want of a plan.
 			planless := x.Verb == schema.VerbRelease && action.Verb == schema.VerbReleaseRefused && strings.HasSuffix(action.Detail, "is under no plan")
-			v.expect(action.Operator == x.Operator && (action.Verb == x.Verb || planless), Record, "%s by %s is recorded as %+v", x.Verb, x.Operator, *action)
+			v.expect(action.Operator == x.Operator && (action.Verb == x.Verb || planless || x.Verb == VerbAmend && action.Verb == schema.VerbCall), Record, "%s by %s is recorded as %+v", x.Verb, x.Operator, *action)
 		}
 	}
 	v.checkOnce(x, Record, "the record of operators' actions", count)
@@ -149,7 +176,7 @@ func (v *Verdict) checkReads(h *History, x *Exchange) {
 func (v *Verdict) checkEvent(h *History, event schema.Event) {
 	v.expect(event.Decision != schema.Pending, Progress, "event %d was never decided", event.ID)
 	v.expect(event.Revision == 1+len(event.Changes), Durability, "event %d has revision %d and %d changes", event.ID, event.Revision, len(event.Changes))
-	end := event.Call.Start.Add(time.Duration(event.Call.DurationMin) * time.Minute)
+	end := event.Call.Start.Add(time.Duration(event.Call.Length()) * time.Minute)
 	for _, change := range event.Changes {
 		// A cut cannot end in the past, so shortening may stop short.
 		wanted := end.Add(time.Duration(change.ByMin) * time.Minute)
@@ -164,16 +191,22 @@ func (v *Verdict) checkEvent(h *History, event schema.Event) {
 	v.checkHomeCount(h, event)
 	homes := float64(event.Homes)
 	asked, least := event.Call.AskKWPerHome*homes, event.Call.MinKWPerHome*homes
-	var fits bool
-	switch event.Decision {
-	case schema.Admitted:
-		fits = math.Abs(event.AdmittedKW-asked) <= roundingKW*homes
-	case schema.ScaledDown:
-		fits = event.AdmittedKW > 0 && event.AdmittedKW >= least-roundingKW && event.AdmittedKW < asked
-	default:
-		fits = event.AdmittedKW == 0
+	if len(event.Call.Shape) > 0 {
+		asked = v.checkSteps(event)
 	}
-	v.expect(fits, Admission, "event %d is %s for %g kW, of %g asked with a minimum of %g", event.ID, event.Decision, event.AdmittedKW, asked, least)
+	v.expect(decided(event.Decision, event.AdmittedKW, asked, least, homes), Admission, "event %d is %s for %g kW, of %g asked with a minimum of %g", event.ID, event.Decision, event.AdmittedKW, asked, least)
+}
+
+// decided reports whether what was admitted lies where the decision says.
+func decided(decision schema.Decision, admittedKW, asked, least, homes float64) bool {
+	switch decision {
+	case schema.Admitted:
+		return math.Abs(admittedKW-asked) <= roundingKW*homes
+	case schema.ScaledDown:
+		return admittedKW > 0 && admittedKW >= least-roundingKW && admittedKW < asked
+	default:
+		return admittedKW == 0
+	}
 }
 
 func (h *History) homesIn(event schema.Event) []*Home {

@@ -112,7 +112,6 @@ func withdraws(issued schema.Entry, record []schema.Entry, battery bool) bool {
 // Its first minutes may be those of an earlier plan, which the device may still be following.
 // A derated transformer may no longer bear the minutes that a home was left free in a cut.
 func (h *History) onlyRecovers(issued schema.Entry, record []schema.Entry, squeezed func(protocol.Minute) bool) bool {
-	const longestLead = 12 // the minutes for which a plan under way may be beyond change
 	plan, last, now := issued.Plan, planBefore(issued, record), minuteOf(issued.At)
 	if last == nil || now >= last.End() || plan.Start() < last.Start() || plan.Start() >= last.End() {
 		return false

@@ -30,6 +30,10 @@ type History struct {
 	Owners       []schema.Shard
 	Excerpts     []Excerpt
 	Stories      []Story
+	Stream       []schema.LiveSample // as one reader of the live feed got them
+	Samples      []schema.LiveSample // polled from every server
+	Sampled      *Sampled            // in a plain run of the usual size
+	Posts        []Post              // resident notices, in a plain run
 	Faults       []Fault
 	Loss         *Loss   // if an old backup was restored
 	Winter       *Winter // in a winter run
@@ -41,11 +45,14 @@ type History struct {
 
 	// Steady ran alone in its region through the faults. Last was called after Calm.
 	Steady, Last protocol.EventID
+	// Followed had its target moved throughout a plain run.
+	Followed protocol.EventID
 
 	// The cluster's final account.
 	Events  []schema.Event
 	Actions []schema.Entry
-	Report  schema.Reduction // of Steady
+	Report  schema.Reduction    // of Steady
+	Rows    []schema.Settlement // of every event, in a plain run
 
 	Copies []Copy
 }
@@ -100,7 +107,9 @@ type Kind string
 const (
 	Heater     Kind = ""
 	HubHeater  Kind = "hub"
-	WallHeater Kind = "wall" // behind a hub that is a process
+	WallHeater Kind = "wall"    // behind a hub that is a process
+	Ecobee     Kind = "ecobee"  // takes timed holds, through that driver of a bridge
+	OpenADR    Kind = "openadr" // likewise
 	Battery    Kind = "battery"
 	Tank       Kind = "tank"
 	Charger    Kind = "car"
@@ -118,6 +127,8 @@ type Device struct {
 	Notes    []Note
 	Recorded uint32 // the highest note that a downlink called recorded
 	Clocks   []ClockReading
+	// Shown takes the place of all those for a thermostat behind a bridge.
+	Shown []Shown
 }
 
 // Answer is a device's durable decision on a plan.
@@ -152,15 +163,21 @@ type Exchange struct {
 	Verb      schema.Verb
 	RequestID string
 
-	Call        schema.Call      // for a call
+	Call        schema.Call      // for a call; only its ask and minimum for a new target or an amendment
 	Event       protocol.EventID // for a change
 	ByMin       int
+	Expected    int    // the event's revision, if it names one
 	Transformer string // for a shed, a derate or a move
 	Pct         float64
 	Home        string // for a release or a change of enrolment
 
 	Attempts []Attempt
+	// InForce is when a server was first heard to say that the change has no home left to reach.
+	InForce time.Time `json:",omitzero"`
 }
+
+// VerbAmend is an amendment, which the record has as a call and a cancel.
+const VerbAmend schema.Verb = "amend"
 
 // Attempt is one sending of a request to one server.
 type Attempt struct {
@@ -225,8 +242,11 @@ type Fault struct {
 	What string
 }
 
-// ForcedGate begins the What of that fault.
-const ForcedGate = "forced-gate"
+// These begin the What of the faults that stop every server.
+const (
+	PowerCycle = "power-cycle"
+	ForcedGate = "forced-gate"
+)
 
 // lastForced returns when a gate had last been forced by some moment, or zero. From then on any device may hold a plan that the cluster has lost.
 func (h *History) lastForced(moment time.Time) (last time.Time) {
@@ -254,6 +274,15 @@ const (
 	Progress   Promise = "progress"
 	Interface  Promise = "interface"
 
+	Nodes   Promise = "nodes"
+	Holds   Promise = "holds"
+	Targets Promise = "targets"
+	Holdout Promise = "holdout"
+	Live    Promise = "live"
+	Permits Promise = "permits"
+	Rolls   Promise = "rolls"
+	Notices Promise = "notices"
+
 	Sites      Promise = "sites"
 	Upgrading  Promise = "upgrade"
 	Protection Promise = "protection"
@@ -269,6 +298,7 @@ const (
 // Promises lists them all.
 var Promises = []Promise{
 	Headroom, Durability, PlanOrder, Admission, Reports, Record, Residents, Fencing, Progress, Interface,
+	Nodes, Holds, Targets, Holdout, Live, Permits, Rolls, Notices,
 	Sites, Upgrading, Protection, Pickup, Budgets, Peaks, Appliances, Hubs, Programmes, Meters,
 }
 
@@ -321,6 +351,17 @@ func Judge(h *History) *Verdict {
 	records := h.recordsByDevice()
 	v.checkReleases(h, records)
 	v.checkStories(h)
+	v.checkDrivers(h, records)
+	v.checkLive(h, events)
+	v.checkPermits(h, records, events)
+	if h.Sampled != nil {
+		v.checkHoldout(h, events[h.Sampled.Event], records)
+	}
+	if h.Followed != 0 {
+		v.checkFollowed(h, events[h.Followed])
+		v.checkRolls(h, records, events)
+		v.checkNotices(h, events)
+	}
 	planned := h.drawsUnderPlans(records)
 	for _, transformer := range h.Transformers {
 		v.checkLedger(h, transformer, records, planned[transformer.ID])

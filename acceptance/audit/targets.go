@@ -1,0 +1,109 @@
+package audit
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// targetLead is how long after its answer a target holds, and settling how long after that a cut may take to reach it.
+	targetLead, settling = 3 * time.Minute, 5 * time.Minute
+	// A settled cut gives between these shares of its target.
+	leastTracked, mostTracked = 0.9, 1.15
+	// swingKW is the standard deviation of one home's draw at any moment.
+	swingKW = 1.5
+)
+
+// checkTarget judges the answer to a new target, and requires the event to keep it.
+func (v *Verdict) checkTarget(x *Exchange, event schema.Event) {
+	i := slices.IndexFunc(event.Changes, func(c schema.Change) bool { return c.RequestID == x.RequestID })
+	if i < 0 || !v.expect(event.Changes[i].Target != nil, Targets, "%s asked for a target, and event %d has none for it", x.RequestID, event.ID) {
+		return
+	}
+	change, target, homes := event.Changes[i], *event.Changes[i].Target, float64(event.Homes)
+	for _, answer := range x.Acknowledged() {
+		told := answer.Event.Changes
+		same := len(told) > i && told[i].Target != nil && told[i].Target.From.Equal(target.From) && told[i].Target.Decision == target.Decision && told[i].Target.AdmittedKW == target.AdmittedKW
+		v.expect(same, Targets, "%s was given another answer than the %+v that event %d now has", x.RequestID, target, event.ID)
+	}
+	asked := x.Call.AskKWPerHome * homes
+	v.expect(math.Abs(target.AskedKW-asked) <= roundingKW*homes && decided(target.Decision, target.AdmittedKW, asked, x.Call.MinKWPerHome*homes, homes), Targets,
+		"%s asked event %d for %g kW with a minimum of %g, and got %+v", x.RequestID, event.ID, asked, x.Call.MinKWPerHome*homes, target)
+	if former, known := promiseBefore(event, i); known {
+		v.expect(asked > former || target.Decision == schema.Admitted, Targets, "%s lowered event %d from %g kW, and got %+v", x.RequestID, event.ID, former, target)
+	}
+	if target.Decision == schema.Refused {
+		return
+	}
+	lead := target.From.Sub(change.At)
+	v.expect(lead.Abs() <= targetLead+time.Minute || target.From.Equal(event.Call.Start), Targets, "%s was answered at %s, and holds from %s", x.RequestID, change.At, target.From)
+	for m, until := minuteOf(target.From), minuteOf(standsUntil(event, i)); m < until; m++ {
+		if !v.expect(math.Abs(promiseAt(event, m)-target.AdmittedKW) <= roundingKW, Targets,
+			"event %d promises %g kW at %s, where %s was admitted %g", event.ID, promiseAt(event, m), clockFace(m), x.RequestID, target.AdmittedKW) {
+			break
+		}
+	}
+}
+
+func accepted(c schema.Change) bool { return c.Target != nil && c.Target.Decision != schema.Refused }
+
+// promiseBefore returns what the rest of a cut was promised before a change, if that is one figure.
+func promiseBefore(event schema.Event, change int) (kw float64, known bool) {
+	kw, known = event.AdmittedKW, len(event.Call.Shape) == 0
+	for _, c := range event.Changes[:change] {
+		if accepted(c) {
+			kw, known = c.Target.AdmittedKW, true
+		}
+		known = known && c.ByMin <= 0
+	}
+	return kw, known
+}
+
+// standsUntil returns when a target gives way to another, or to an end that the cut has had since.
+func standsUntil(event schema.Event, change int) time.Time {
+	until := event.Changes[change].End
+	for _, c := range event.Changes[change+1:] {
+		if until = minTime(until, c.End); accepted(c) {
+			until = minTime(until, c.Target.From)
+		}
+	}
+	return until
+}
+
+func promiseAt(event schema.Event, m protocol.Minute) float64 {
+	for _, p := range event.Promises {
+		if minuteOf(p.From) <= m && m < minuteOf(p.Until) {
+			return p.AdmittedKW
+		}
+	}
+	return 0
+}
+
+// checkFollowed compares each target with what homes truly gave once it had settled. Only the last was moved with no faults, so only that must be met closely.
+func (v *Verdict) checkFollowed(h *History, event schema.Event) {
+	homes, cut := h.homesIn(event), Span{event.Call.Start, event.End}
+	// The weather stands still, so the twins' mean over the whole cut is the baseline of any part, and is less noisy.
+	_, twinKWh := energyKWh(homes, minuteOf(cut.From), minuteOf(cut.Until))
+	baselineKW, judged := twinKWh/cut.Until.Sub(cut.From).Hours(), false
+	for i, c := range event.Changes {
+		if !accepted(c) {
+			continue
+		}
+		from, until, targetKW := minuteOf(c.Target.From.Add(settling)), minuteOf(standsUntil(event, i)), c.Target.AdmittedKW
+		if until <= from {
+			continue
+		}
+		drawnKWh, _ := energyKWh(homes, from, until)
+		gaveKW, luck := baselineKW-drawnKWh*60/float64(until-from), 3*swingKW*math.Sqrt(float64(len(homes)))
+		v.figure("followed event on %d homes: from %s to %s its target was %.0f kW, and it gave %.0f", len(homes), clockFace(from), clockFace(until), targetKW, gaveKW)
+		if c.Target.From.Add(settling).After(h.Calm) && !slices.ContainsFunc(event.Changes[i+1:], accepted) {
+			judged = true
+			v.expect(leastTracked*targetKW-luck <= gaveKW && gaveKW <= mostTracked*targetKW+luck, Targets, "after the faults, event %d gave %.0f kW for a target of %.0f", event.ID, gaveKW, targetKW)
+		}
+	}
+	v.expect(judged, Targets, "after the faults, event %d took no new target", event.ID)
+}
