@@ -33,14 +33,14 @@ func drawnFleet(t *testing.T, seed int64) *scenario.Scenario {
 	return file
 }
 
-// atDesk plays a scenario until the operator, who sits down ten minutes into it, is done.
+// atDesk plays a scenario until the operator, who sits down some minutes into it, is done.
 func atDesk(t *testing.T, file *scenario.Scenario, work func(*desk)) {
 	s := newSimulation(world.New(file), ledger)
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	begun, done := false, false
 	s.options.Progress = func(now protocol.Instant) {
-		if begun || now < s.world.Start.Add(10*protocol.OneMinute) {
+		if begun || now < s.world.Start.Add(protocol.Millis(*deskAfter)*protocol.OneMinute) {
 			return
 		}
 		begun = true

@@ -14,7 +14,10 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-var dryRuns = flag.Int("dry-runs", 10, "how many dry runs must agree")
+var (
+	dryRuns   = flag.Int("dry-runs", 10, "how many dry runs must agree")
+	deskAfter = flag.Int("desk-after", 10, "the minutes for which a fleet has reported when its operator begins")
+)
 
 // question is something that an operator may try, and then confirm. Each has a figure for every peak.
 type question struct {
