@@ -11,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/protocol"
 )
 
@@ -21,6 +22,8 @@ const (
 	holdsAhead protocol.Minute = 4 * 60
 	// One hold serves cuts that are less than holdsJoin apart, and a thermostat rests for holdsRest between two holds.
 	holdsJoin, holdsRest protocol.Minute = 3 * 60, 30
+	// holdsRetake is how long after a hold is taken back another may be planned: its answer must come, and then a whole round.
+	holdsRetake protocol.Minute = 15
 	// holdsSure is the share of what is simulated of holds that is promised. See journal/timed-holds.md.
 	holdsSure = 0.88
 	// rankPerKW is how much later a thermostat that cycles is started, among ranks from 0 to 1, for each kW of its heater.
@@ -37,6 +40,8 @@ type holdings struct {
 	// booked has the proposals with those that were made, and taken the times of all by device.
 	booked map[int]*Proposal
 	taken  map[grid.Slot][]commitment.Span
+	// takenBack has the devices whose holds have been, or are supposed to be.
+	takenBack map[grid.Slot]bool
 	// parts has one entry for each order that has been seen to, in turn.
 	parts []heldPart
 }
@@ -70,7 +75,7 @@ func hasTimed(section Section) bool {
 // planHolds sees to the holds of a problem's orders in turn, and a new order last. It books those of the orders that pass a test, and supposes the rest.
 func planHolds(p Problem, proposed *Order, books func(*Order) bool) *holdings {
 	now := p.Now.Minute()
-	h := &holdings{now: now, effects: map[int]*holds.Series{}, booked: map[int]*Proposal{}, taken: map[grid.Slot][]commitment.Span{}}
+	h := &holdings{now: now, effects: map[int]*holds.Series{}, booked: map[int]*Proposal{}, taken: map[grid.Slot][]commitment.Span{}, takenBack: map[grid.Slot]bool{}}
 	orders := slices.Clone(p.Asks)
 	slices.SortStableFunc(orders, func(a, b Order) int { return cmp.Compare(a.Start, b.Start) })
 	if proposed != nil {
@@ -135,7 +140,7 @@ func (h *holdings) openRound(r *round, order *Order, books bool) *heldRound {
 			continue
 		}
 		site := &holds.Site{Ledger: s.view.Ledger, Draft: new(ledger.Draft), Effect: h.effects[s.position]}
-		site.Draft.Open(s.view.Ledger, s.Headroom, s.normal(), x.Now, x.Now+ledger.Reach)
+		site.Draft.Open(h.withoutTakenBack(s.view.Ledger), s.Headroom, s.normal(), x.Now, x.Now+ledger.Reach)
 		site.Room = x.siteRoom(s, site.Draft, max(own/max(own+others, 1e-3), 0.5))
 		for j := range s.timed {
 			site.Thermostats = append(site.Thermostats, h.describe(x, s, &s.timed[j], site.Draft, order, books))
@@ -144,6 +149,21 @@ func (h *holdings) openRound(r *round, order *Order, books bool) *heldRound {
 	}
 	x.share = timed / max(all, 1e-3)
 	return x
+}
+
+// withoutTakenBack returns a ledger as it will be once the holds that were taken back have been answered for. Whatever is booked on that is tried again on the real one.
+func (h *holdings) withoutTakenBack(l *ledger.Ledger) *ledger.Ledger {
+	if !slices.ContainsFunc(l.Accounts, func(a ledger.Account) bool { return h.takenBack[a.Slot] }) {
+		return l
+	}
+	l = new(*l)
+	l.Accounts = slices.Clone(l.Accounts)
+	for i := range l.Accounts {
+		if a := &l.Accounts[i]; h.takenBack[a.Slot] {
+			a.Plans = nil
+		}
+	}
+	return l
 }
 
 // timedDraw returns the normal kW of a site's timed thermostats that could be held, and that of its other devices which could.
@@ -215,15 +235,18 @@ func (h *holdings) describe(x *heldRound, s *site, m *timedMember, draft *ledger
 		t.FreeBy = min(t.FreeBy, optOut.From)
 	}
 	if order == nil {
-		t.Hurried = len(d.Permit.GivenUp) > 0
+		t.Hurried, t.Misplaced = len(d.Permit.GivenUp) > 0, misplaced(m.plan, &d.Permit, near)
 		t.Outdated = d.Outdated || own.cutEnd > now && (own.cutEnd != m.plan.CutEnd || !slices.Equal(own.events, m.plan.Events)) || m.plan.CutEnd > max(own.cutEnd, now)
 		return t
 	}
 	busy := func(span commitment.Span) bool {
 		return span.Overlaps(commitment.Span{From: cut.From - holdsRest, Until: cut.Until + holdsJoin})
 	}
+	t.SentAt = max(now, order.Start-holdsAhead)
 	switch plan := m.plan; {
 	case !slices.Contains(own.standing, order.Event) || !own.enrolled(home, d, x.Origin()) || d.RecoverOnly || slices.ContainsFunc(h.taken[account.Slot], busy):
+	case h.takenBack[account.Slot]:
+		t.Offset, t.SentAt, t.Movable = m.offset(account), max(t.SentAt, now+holdsRetake+d.Leeway.Lead(1)-holds.Lead), false
 	case plan != nil && busy(commitment.Span{From: plan.Start(), Until: plan.End()}):
 	case !t.Movable || plan != nil:
 		// Only a hold that there is still time to send is supposed, and not one for a thermostat that has yet to answer.
@@ -233,12 +256,28 @@ func (h *holdings) describe(x *heldRound, s *site, m *timedMember, draft *ledger
 	default:
 		t.Offset = m.offset(account)
 	}
-	t.SentAt = max(now, order.Start-holdsAhead)
 	t.Rank = own.lot(account.Slot) + float32(m.home.Burden)/fullBurden/2 + m.store.Reluctance/2
 	if !m.house.Modulates() { // many start together as a cut does, and large heaters would go on to cycle in step
 		t.Rank += m.store.Full * rankPerKW
 	}
 	return t
+}
+
+// misplaced reports whether a plan serves none of some orders, and was made for a cut that starts when none of them does.
+// Holds are started one by one to keep a cut flat, so they would give another start too little in its first minutes or its last.
+func misplaced(plan *protocol.Plan, p *permit.Permit, orders []Order) bool {
+	var start protocol.Minute
+	for _, g := range p.GivenUp {
+		if g.Cancelled && slices.Contains(plan.Events, g.Event) {
+			start = g.From
+		}
+	}
+	for i := range orders {
+		if o := &orders[i]; o.Replaced != nil && o.supersedes(plan) {
+			start = o.Replaced.Start
+		}
+	}
+	return start != 0 && !slices.ContainsFunc(orders, func(o Order) bool { return o.Start == start || slices.Contains(plan.Events, o.Event) })
 }
 
 // joined returns the orders that one hold would serve together with a cut, and when the next begins that it would not.
@@ -376,7 +415,7 @@ func (h *holdings) keep(x *heldRound, books bool) {
 		s := x.of[i]
 		for _, g := range slices.Concat(site.Grants, site.Supposed) {
 			slot := s.view.Ledger.Accounts[g.Account].Slot
-			h.taken[slot] = append(h.taken[slot], commitment.Span{From: g.Plan.Start(), Until: g.Plan.End()})
+			h.taken[slot], h.takenBack[slot] = append(h.taken[slot], commitment.Span{From: g.Plan.Start(), Until: g.Plan.End()}), !g.Plan.Hold.Any()
 		}
 		if len(site.Grants) == 0 || !books {
 			continue

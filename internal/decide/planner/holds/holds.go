@@ -39,6 +39,8 @@ type Thermostat struct {
 	Movable bool
 	// Outdated means that Plan was made for other orders, and Hurried that a cut of its was given up, so that its hold should end as soon as it can.
 	Outdated, Hurried bool
+	// Misplaced means that its hold was timed for a cut which has moved.
+	Misplaced bool
 }
 
 // Site is one transformer.

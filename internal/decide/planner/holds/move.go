@@ -11,7 +11,7 @@ import (
 // worthMoving is the fewest slots by which an end is brought forward. Each move costs a write.
 const worthMoving = 3
 
-// Move brings the holds that have been sent into line with the orders. A hold that has yet to begin is taken back if its cut is gone.
+// Move brings the holds that have been sent into line with the orders. A hold that has yet to begin is taken back if its cut is gone or has moved.
 // Otherwise only its end can change: to after a cut that has grown, or as soon as there is room after one that has been given up.
 //
 // The ledger charges a restart from its old time through its new one until the thermostat has answered, so this takes several rounds.
@@ -24,7 +24,7 @@ func (x *Section) Move() {
 	cutEnd := x.Now
 	for _, s := range x.Sites {
 		for i := range s.Thermostats {
-			if t := &s.Thermostats[i]; t.Movable && t.Plan != nil && t.Plan.Hold.Any() && (t.Outdated || t.Hurried) {
+			if t := &s.Thermostats[i]; t.Movable && t.Plan != nil && t.Plan.Hold.Any() && (t.Outdated || t.Hurried || t.Misplaced) {
 				movers, cutEnd = append(movers, mover{t, s}), max(cutEnd, t.Terms.CutEnd, t.Plan.CutEnd)
 			}
 		}
@@ -38,7 +38,7 @@ func (x *Section) Move() {
 	risen := make([]float32, len(x.room))
 	for _, m := range movers {
 		switch t, hold := m.Thermostat, m.Plan.Hold; {
-		case hold.From >= t.Terms.CutEnd && hold.From >= x.Now+t.Leeway.Lead(1):
+		case (hold.From >= t.Terms.CutEnd || t.Misplaced) && hold.From >= x.Now+t.Leeway.Lead(1):
 			x.takeBack(m.site, t)
 		case hold.Until-protocol.EarlyRise >= x.Now+t.Leeway.Lead(2) && x.moveEnd(m.site, t, risen):
 		case t.Outdated && t.Terms.CutEnd <= t.Plan.CutEnd:

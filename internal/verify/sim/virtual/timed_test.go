@@ -62,6 +62,25 @@ func TestACancelBeforeTheStartTakesTimedHoldsBack(t *testing.T) {
 	}
 }
 
+func TestACutThatIsMovedGetsNewTimedHolds(t *testing.T) {
+	const call = "- {at: d1 %s, do: call_event, event: %s, start: d1 %s, duration_min: 120, ask_kw_per_home: 1.5%s}\n"
+	for _, start := range []string{"17:00", "17:30", "19:00"} {
+		t.Run(start, func(t *testing.T) {
+			street := timedStreet + allTimed + "timeline:\n"
+			moved := runTimed(t, street+fmt.Sprintf(call, "16:15", "E1", "18:00", "")+fmt.Sprintf(call, "16:25", "E2", start, ", replaces: E1"))
+			_, fresh := simulate(t, parse(t, street+fmt.Sprintf(call, "16:25", "E2", start, "")), ledger)
+			got, want := moved.Events[len(moved.Events)-1], fresh.Events[0]
+			if got.Firm == nil {
+				t.Fatal("the amendment was refused")
+			}
+			t.Logf("it is admitted %.2f kW a home and gives %.2f, where a fresh call has %.2f and gives %.2f; %v %v", got.Admitted, *got.Firm, want.Admitted, *want.Firm, moved.GuardsFailed, fresh.GuardsFailed)
+			if got.Admitted < 0.8*want.Admitted || *got.Mean < got.Admitted || moved.AddedOverloadTransformers > fresh.AddedOverloadTransformers {
+				t.Errorf("its mean is %.2f, with added overload on %d transformers", *got.Mean, moved.AddedOverloadTransformers)
+			}
+		})
+	}
+}
+
 func TestACancelInTheCutEndsTimedHoldsSoonerAndInTurn(t *testing.T) {
 	text := timedStreet + allTimed + timedCall
 	cancelled := runTimed(t, text+"- {at: d1 17:30, do: cancel_event, event: E1}\n")
