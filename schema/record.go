@@ -46,7 +46,7 @@ const (
 // come in the order committed, and so do all those in an event's export.
 type Entry struct {
 	Kind   EntryKind          `json:"kind"`
-	At     time.Time          `json:"at" doc:"When it was committed. A note also has the time that it happened."`
+	At     time.Time          `json:"at" doc:"When it was committed, or the last time that was known if the servers were unsure of it. A note also has the time that it happened."`
 	Events []protocol.EventID `json:"events,omitempty"`
 
 	Transformer string `json:"transformer,omitempty"`
