@@ -19,7 +19,7 @@ Twenty homes of 60 have the flaw, in a cut of two hours with a failover. These a
 | 25 minutes late, in half degrees | None | 48, 55, 58, 43 | 45, 44, 53, 50 |
 | | Transformers' meters | 48, 48, 52, 40 | 53, 52, 54, 50 |
 | | House meters | 42, 46, 51, 43 | 46, 44, 47, 57 |
-| A relay on gas | Transformers' meters | 0 | 26, 22, 24, 28 |
+| A relay on gas | Transformers' meters | 0 | 26, 22, 24, 28, until [the rest were held](#relays-that-are-not-yet-found) |
 | | House meters | 0 | 2, 2, 2, 4 |
 
 These houses cycle in four hours, so a cut of two has much luck in it. Homes that ignore their plans keep the good half of that, as no credit is negative.
@@ -39,6 +39,18 @@ These houses cycle in four hours, so a cut of two has much luck in it. Homes tha
 **Calibration lays unseen switches to everyone.** Sound neighbours were paid 72 to 83% beside late or gas heaters. Rows now get back the share of the heaters that turn out not to be measured, up to their own reported watts.
 
 **Rows wait for house meters only if they need them,** and only where those are being sent. Otherwise one import of history would delay every statement by 36 hours.
+
+## Relays that are not yet found
+
+Odds of e^8 take a day or more for a relay that seldom switches, and about half of those on gas were paid meanwhile. But on a feeder where five have been found, the odds of the rest already lean the right way: from e^1 up for those on gas, and mostly under 1 for sound ones.
+
+| Option | Result |
+|---|---|
+| Lower the bound | Tried above: it gave nothing to sound homes |
+| Hold every relay that its meter has yet to bear out | Not built. A quarter of the sound ones were not borne out, and none is on a transformer with no meter |
+| **Where gas has been found, hold each relay whose odds lean against it** | Chosen. On seeds 1 to 6, gas homes are paid 0, 0, 0, 0, 5 and 3 kWh, where they were paid 21 to 29. Sound homes wait for a ruling on 5 to 14 kWh of about 100 |
+
+The report still counts what is held, since a ruling by home has no one share to give it. So a holdout's factor counts those kWh too, or other homes would be paid them.
 
 ## With a holdout
 

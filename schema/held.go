@@ -14,6 +14,7 @@ const (
 	DoubtLostPlans  Doubt = "lost_plans"
 	DoubtWrongTime  Doubt = "wrong_time"
 	DoubtTwinMeters Doubt = "twin_meters"
+	DoubtDualFuel   Doubt = "dual_fuel"
 )
 
 // Answer is what an operator says of a doubt.
@@ -25,14 +26,16 @@ const (
 	AnswerCancelled Answer = "cancelled"
 	AnswerTwoMeters Answer = "two_meters"
 	AnswerOneMeter  Answer = "one_meter"
+	AnswerElectric  Answer = "electric"
+	AnswerGas       Answer = "gas"
 )
 
 // Question is a doubt as it is put to an operator. With Yes the kWh that are held are paid, and with No they are not.
 type Question struct {
-	Doubt Doubt  `json:"doubt" enum:"lost_plans,wrong_time,twin_meters"`
+	Doubt Doubt  `json:"doubt" enum:"lost_plans,wrong_time,twin_meters,dual_fuel"`
 	Text  string `json:"question"`
-	Yes   Answer `json:"pays" enum:"made,two_meters" doc:"The answer that pays what is held."`
-	No    Answer `json:"drops" enum:"cancelled,one_meter" doc:"The answer that does not."`
+	Yes   Answer `json:"pays" enum:"made,two_meters,electric" doc:"The answer that pays what is held."`
+	No    Answer `json:"drops" enum:"cancelled,one_meter,gas" doc:"The answer that does not."`
 	// ByHome says that the answer may differ from home to home.
 	ByHome bool `json:"by_home" doc:"A ruling may name homes."`
 }
@@ -42,6 +45,7 @@ var Questions = []Question{
 	{DoubtLostPlans, "A restore lost these homes' plans. Was the cut made, or had it been cancelled or moved?", AnswerMade, AnswerCancelled, false},
 	{DoubtWrongTime, "The servers and most devices disagreed on the time, so nothing measured this cut. Was it made?", AnswerMade, AnswerCancelled, false},
 	{DoubtTwinMeters, "Heat pumps in each of these homes report the same room and the same watts. Has each its own meter, or do they share one?", AnswerTwoMeters, AnswerOneMeter, true},
+	{DoubtDualFuel, "Neighbours burnt gas while they reported power, and the transformers' meters speak against these homes too. Were they on electric heat, or on gas?", AnswerElectric, AnswerGas, true},
 }
 
 // Question returns the first that an answer is to, and whether there is one.
@@ -67,7 +71,7 @@ type HeldRows struct {
 
 // RulingRequest answers a doubt for an event's held rows.
 type RulingRequest struct {
-	Answer   Answer   `json:"answer" enum:"made,cancelled,two_meters,one_meter"`
+	Answer   Answer   `json:"answer" enum:"made,cancelled,two_meters,one_meter,electric,gas"`
 	Homes    []string `json:"homes,omitempty" maxItems:"10000" doc:"Only these homes' rows. By default, all that are held for that doubt."`
 	KWh      float64  `json:"kwh,omitempty" minimum:"0" doc:"With made: what the held rows gave in all, if you know, as when the cut had been shortened."`
 	ShownKWh *float64 `json:"shown_kwh,omitempty" doc:"The paid_kwh of a dry run. The ruling is refused if it would now pay over 1% more or less."`
@@ -95,7 +99,7 @@ func (s Sizing) Explain() string {
 // Ruling is an operator's answer to a doubt. It stands for good.
 type Ruling struct {
 	Event   protocol.EventID `json:"event"`
-	Answer  Answer           `json:"answer" enum:"made,cancelled,two_meters,one_meter"`
+	Answer  Answer           `json:"answer" enum:"made,cancelled,two_meters,one_meter,electric,gas"`
 	Homes   []string         `json:"homes,omitempty"`
 	Rows    int              `json:"rows" doc:"Those that were held when it was given. It also applies to any that are held later."`
 	HeldKWh float64          `json:"held_kwh"`

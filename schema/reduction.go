@@ -89,9 +89,9 @@ type Settlement struct {
 	Unconfirmed bool `json:"unconfirmed" doc:"A device has not reported since the cut ended."`
 	Final       bool `json:"final" doc:"False while the figures are provisional, or the row is held."`
 
-	HeldFor Doubt   `json:"held_for,omitempty" enum:"lost_plans,wrong_time,twin_meters" doc:"Why the row waits for an operator's ruling."`
+	HeldFor Doubt   `json:"held_for,omitempty" enum:"lost_plans,wrong_time,twin_meters,dual_fuel" doc:"Why the row waits for an operator's ruling."`
 	HeldKWh float64 `json:"held_kwh,omitempty" doc:"What reduction_kwh leaves out until then."`
-	Ruling  Answer  `json:"ruling,omitempty" enum:"made,cancelled,two_meters,one_meter" doc:"The answer, if the row was held."`
+	Ruling  Answer  `json:"ruling,omitempty" enum:"made,cancelled,two_meters,one_meter,electric,gas" doc:"The answer, if the row was held."`
 }
 
 // RestsOn is the evidence for a settlement's row.

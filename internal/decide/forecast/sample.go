@@ -84,6 +84,8 @@ type Sample struct {
 	// Figures is what its own are worth, and StandIn what they are worth whatever its transformer's meter shows. That last bore them out at BorneOutAt.
 	Figures, StandIn Figures
 	BorneOutAt       protocol.Minute
+	// MayBurnGas means that it is a relay whose figures are prompt, and that meter has missed more of them than it has shown.
+	MayBurnGas bool
 	// Thaw is its last, or nil.
 	Thaw *Thaw
 	// HousesRead is how far its transformer's house meters have been read, or zero.
@@ -279,6 +281,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 		sample.Normal, sample.Luck, sample.Phase, sample.Need = share*sample.Normal, share*sample.Luck, share*sample.Phase, share*sample.Need
 	}
 	sample.Figures, sample.StandIn, sample.BorneOutAt, sample.Thaw = d.figures(), d.ownFigures(), d.bearing.since, d.still.thaw
+	sample.MayBurnGas = d.bearing.odds > 0 && !d.bearing.slow && d.ownFigures() == Measured && d.relay()
 	sample.UnprovenAt, sample.Cleared = d.unprovenAt(), !sample.Defiant && (d.inferred() || d.energy.Late() || d.conduct.besideAt != 0 || tardy || sample.Figures == Unmeasured)
 	if sample.TimedSince = 0; sample.Waits {
 		sample.TimedSince = d.appliance.car.timedSince()

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
@@ -122,7 +123,7 @@ func (w *witnessed) settled() []schema.Settlement {
 	report, _ := book.Reduction(1, schema.ReductionQuery{}, nil)
 	var sum float64
 	for _, row := range rows {
-		sum += row.BaselineKWh - row.ActualKWh
+		sum += row.BaselineKWh - row.ActualKWh + row.HeldKWh
 	}
 	if len(rows) == len(w.homes) && math.Abs(sum-report.CutKWh) > 0.01*sum {
 		w.Errorf("the rows measure %.1f kWh, and the report %.1f", sum, report.CutKWh)
@@ -189,7 +190,7 @@ func TestADeviceIsNotPaidByFiguresThatAreFrozenLateOrNotBorneOut(t *testing.T) {
 			w := newWitnessed(t, 1)
 			w.streetMeters, w.bill = c.streetMeters, c.bill
 			c.flaw(w)
-			var paid, gave [2]float64
+			var paid, held, gave [2]float64
 			restsOn := [2]map[schema.RestsOn]int{{}, {}}
 			for _, row := range w.settled() {
 				var home, odd int
@@ -199,18 +200,21 @@ func TestADeviceIsNotPaidByFiguresThatAreFrozenLateOrNotBorneOut(t *testing.T) {
 				if isOdd(home) {
 					odd = 1
 				}
+				if held[odd] += row.HeldKWh; row.HeldFor == schema.DoubtDualFuel && odd == 0 {
+					settle.Release(&row, schema.AnswerElectric, 1)
+				}
 				paid[odd], gave[odd] = paid[odd]+row.ReductionKWh, gave[odd]+w.gave[home]
 				restsOn[odd][row.RestsOn]++
 			}
-			t.Logf("sound and odd homes gave %.1f kWh, and are paid %.1f by %v", gave, paid, restsOn)
+			t.Logf("sound and odd homes gave %.1f kWh, and are paid %.1f by %v, once %.1f that were held have their rulings", gave, paid, restsOn, held)
 			// By their own figures, those that gave nothing would be paid about 50 kWh. They keep their luck, since no credit is negative.
-			most := 12.0
-			if c.restsOn == schema.RestsOnTransformerMeter {
-				// Expected to fail, as an open bug: see journal/bugs/relays_on_gas_are_reported_as_cut.md.
-				if paid[1] <= most {
-					t.Error("a day finds them all,", mended)
-				}
-				most = 25
+			const most = 12
+			// Expected to fail, since the report counts what is held: see journal/bugs/relays_on_gas_are_reported_as_cut.md.
+			if c.restsOn == schema.RestsOnTransformerMeter && paid[1]+held[1] <= most {
+				t.Error("a day finds them all,", mended)
+			}
+			if held[0] > 0.15*gave[0] || c.restsOn != schema.RestsOnTransformerMeter && held[0]+held[1] > 0 {
+				t.Error("too much is held for a ruling")
 			}
 			if math.Abs(paid[0]-gave[0]) > 0.1*gave[0] || math.Abs(paid[1]-gave[1]) > most {
 				t.Error("the pay is wrong")

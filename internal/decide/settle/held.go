@@ -36,6 +36,8 @@ func (r *row) stake(a *account) (doubt schema.Doubt, less, more float64) {
 		return schema.DoubtLostPlans, float64(r.held) / perKWh, 0
 	case r.twinned && r.echoes > 1:
 		return schema.DoubtTwinMeters, 0, float64(r.baseline-r.actual-r.elsewhere) * float64(r.echoes-1) / perKWh
+	case r.fuelInDoubt:
+		return schema.DoubtDualFuel, float64(r.baseline-r.actual-r.elsewhere) / perKWh, 0
 	}
 	return "", 0, 0
 }

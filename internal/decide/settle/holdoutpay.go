@@ -72,6 +72,9 @@ func (c *Credits) Add(row *schema.Settlement) {
 	if row.RestsOn != schema.RestsOnStratumMean {
 		c.Gained, c.Lost = c.Gained+max(row.ReductionKWh, 0), c.Lost+max(-row.ReductionKWh, 0)
 	}
+	if row.HeldFor == schema.DoubtDualFuel { // the total has it, and it is nobody else's
+		c.Gained += row.HeldKWh
+	}
 }
 
 // ScaleTo returns the factor that makes them add up to a total.

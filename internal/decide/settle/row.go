@@ -52,6 +52,9 @@ type row struct {
 	perNeedAt protocol.Instant `wire:"1767,since6"`
 	// adopted says that another save saw its whole cut. What the device has done on this time says nothing of that.
 	adopted bool `wire:"740,since7"`
+	// mayBurnGas is as in its last sample. fuelInDoubt says that neighbours did, and that no house meter can tell.
+	mayBurnGas  bool `wire:"741,since7"`
+	fuelInDoubt bool `wire:"742,since7"`
 	// held is as in totals. twinned says that nothing has shown its echoes to be of one meter.
 	held    float32 `wire:"720,since7"`
 	twinned bool    `wire:"721,since7"`

@@ -1238,6 +1238,16 @@ func (m *row) WriteWire(w *wire.Writer) {
 			w.Bool(740, bool(m.adopted))
 		}
 	}
+	if w.Has(7) {
+		if m.mayBurnGas {
+			w.Bool(741, bool(m.mayBurnGas))
+		}
+	}
+	if w.Has(7) {
+		if m.fuelInDoubt {
+			w.Bool(742, bool(m.fuelInDoubt))
+		}
+	}
 	if w.Has(5) {
 		if m.unproven {
 			w.Bool(760, bool(m.unproven))
@@ -1375,6 +1385,10 @@ func (m *row) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.presumed)
 		case 740:
 			wire.ReadBool(r, &m.adopted)
+		case 741:
+			wire.ReadBool(r, &m.mayBurnGas)
+		case 742:
+			wire.ReadBool(r, &m.fuelInDoubt)
 		case 760:
 			wire.ReadBool(r, &m.unproven)
 		case 840:
@@ -1443,6 +1457,8 @@ func (m *row) ClearWire() {
 	wire.Zero(&m.twinned)
 	wire.Zero(&m.presumed)
 	wire.Zero(&m.adopted)
+	wire.Zero(&m.mayBurnGas)
+	wire.Zero(&m.fuelInDoubt)
 	wire.Zero(&m.unproven)
 	wire.Zero(&m.late)
 	wire.Zero(&m.handedOn)

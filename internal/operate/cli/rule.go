@@ -14,11 +14,11 @@ import (
 func newRuleCommand() *cobra.Command {
 	var request schema.RulingRequest
 	command := confirming(changingEvent(&cobra.Command{
-		Use: "rule EVENT ANSWER", Short: "Answer the doubt for which settlement rows are held: made, cancelled, two_meters or one_meter",
+		Use: "rule EVENT ANSWER", Short: "Answer the doubt for which settlement rows are held: made, cancelled, two_meters, one_meter, electric or gas",
 	}, func(s *session, id protocol.EventID, args []string) error {
 		request.Answer = schema.Answer(args[0])
 		if _, known := request.Answer.Question(); !known {
-			return fmt.Errorf("%q is not an answer; give made, cancelled, two_meters or one_meter", args[0])
+			return fmt.Errorf("%q is not an answer; give made, cancelled, two_meters, one_meter, electric or gas", args[0])
 		}
 		err := s.confirm(func(w io.Writer) error {
 			foreseen, err := s.WithRequestID(client.NewRequestID()).Rule(s.ctx, id, request, true)
