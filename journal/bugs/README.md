@@ -629,6 +629,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A move in a freeze lost a home's row](move_in_freeze_loses_settlement.md)
 - [An operator's move of a home was missing from the old transformer's record](move_missing_from_old_transformer.md)
 - [A corrected history did not reach homes that had moved](move_voids_correction.md)
+- [A cut that was moved got almost nothing from timed holds](moved_cut_keeps_old_timed_holds.md)
 - [A cancel did little for homes that had moved out of scope](moved_home_cancel_does_little.md)
 - [A home that moved before the cut lost its row](moved_home_loses_its_row.md)
 - [A home that changed shards was pooled in both](moved_home_pooled_in_halves.md)

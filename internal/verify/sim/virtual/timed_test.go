@@ -73,8 +73,8 @@ func TestACutThatIsMovedGetsNewTimedHolds(t *testing.T) {
 			if got.Firm == nil {
 				t.Fatal("the amendment was refused")
 			}
-			t.Logf("it is admitted %.2f kW a home and gives %.2f, where a fresh call has %.2f and gives %.2f; %v %v", got.Admitted, *got.Firm, want.Admitted, *want.Firm, moved.GuardsFailed, fresh.GuardsFailed)
-			if got.Admitted < 0.8*want.Admitted || *got.Mean < got.Admitted || moved.AddedOverloadTransformers > fresh.AddedOverloadTransformers {
+			t.Logf("it is admitted %.2f kW a home and gives %.2f, where a fresh call has %.2f and gives %.2f", got.Admitted, *got.Firm, want.Admitted, *want.Firm)
+			if got.Admitted < 0.9*want.Admitted || *got.Mean < got.Admitted || moved.AddedOverloadTransformers > fresh.AddedOverloadTransformers {
 				t.Errorf("its mean is %.2f, with added overload on %d transformers", *got.Mean, moved.AddedOverloadTransformers)
 			}
 		})
