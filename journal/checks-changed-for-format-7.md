@@ -164,3 +164,7 @@ No old guard's limit or arithmetic moved. The world of devices with firmware is 
 Twenty new tests of fixes were run on 53d0816d, in the simulator, forecast, settlement, auction, ledger, shard and replication. Nineteen fail there. The other, of a battery that rests at its usual charge, guards against a later fault, and fails when that is put back. None that was read asserts nothing.
 
 `TestDrawnFleetsGiveWithinFifteenPercentOfTheirEstimates` is skipped unless it is given `-fleets`, so it guards nothing by itself. `TestBaseboardsBehindHubsStillDipFarBelowTheirPromise`, `TestPlansMadeInPreheatingStillEndInABookedPeak` and `TestRelaysThatOverstateByATenthStillGiveLessThanIsReported` expect open bugs, and have no bound on how much worse those may get.
+
+## Held rows in the test of evidence
+
+`TestADeviceIsNotPaidByFiguresThatAreFrozenLateOrNotBorneOut` now adds what rows hold before it sets them against the report, which counts that. It rules `electric` on sound homes, and allows 15% of their kWh to be held, in the one case with gas. That case's bound on pay fell from 25 kWh to 12.
