@@ -130,6 +130,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Barred batteries cancel the heat pumps' cut](barred_batteries_cancel_heat_pumps_cut.md)
 - [Baseboards behind hubs can add load in a quarter hour of their cut](baseboards_behind_hubs_dip.md)
 - [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
+- [Batteries that were freed for the sun made a peak](batteries_freed_for_the_sun_make_a_peak.md)
 - [After a derating in a freeze, batteries refill past the limit](batteries_refill_past_frozen_derating.md)
 - [Batteries were withdrawn from under silent heaters' turns](batteries_withdrawn_under_silent_turns.md)
 - [A battery got back a limit that its owner had lifted](battery_gets_back_a_lifted_limit.md)
@@ -507,6 +508,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A hub moved a resident's own setpoint](hub_moved_residents_setpoint.md)
 - [The hub restarts a session that a resident stopped](hub_restarts_session_that_resident_stopped.md)
 - [A hub kept the strips off below the floor](hub_withheld_strips_at_floor.md)
+- [Homes behind hubs were held for a preheating that they could not have](hubs_held_for_preheating.md)
 - [The hub's own order hid a later preset](hubs_order_hides_away_preset.md)
 - [Heat pumps behind hubs drew past their caps](hubs_pass_caps_in_minimum_run.md)
 - [A transformer with thousands of homes made no offer in time](huge_transformer_gets_no_offer.md)

@@ -59,17 +59,24 @@ func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionS
 		o.Load[block] += usual
 	}
 	if !b.Filling {
-		b.accepts = chargingHours(&wishes, protocol.Watts(leastUse*d.plant.Rated))
+		b.accepts = chargingHours(&wishes, b.midday, protocol.Watts(leastUse*d.plant.Rated))
 	}
 	return b
 }
 
 // chargingHours returns the most that a programme would charge an emptier battery at: its usual rate, from when it
-// begins to charge until it next supplies. It is nil for one that has not been seen to charge.
-func chargingHours(wishes *Blocks, little protocol.Watts) *Blocks {
+// begins to charge until it next supplies. At midday it may store the sun and draw from the grid as it does at night, both at once.
+// It is nil for one that has not been seen to charge.
+func chargingHours(wishes *Blocks, midday *[BlockCount]bool, little protocol.Watts) *Blocks {
 	rate := slices.Max(wishes[:])
 	if rate <= little {
 		return nil
+	}
+	var nightly protocol.Watts
+	for block, wish := range wishes {
+		if !midday[block] {
+			nightly = max(nightly, wish)
+		}
 	}
 	accepts, now := new(Blocks), protocol.Watts(0)
 	for range 2 { // the day begins as it ends
@@ -79,7 +86,9 @@ func chargingHours(wishes *Blocks, little protocol.Watts) *Blocks {
 			} else if wish < -little {
 				now = 0
 			}
-			accepts[block] = now
+			if accepts[block] = now; now > 0 && midday[block] {
+				accepts[block] = max(now, nightly+wish)
+			}
 		}
 	}
 	return accepts

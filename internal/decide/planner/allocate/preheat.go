@@ -57,8 +57,10 @@ func (u *Unit) OnlyPreheated() bool {
 	return u.Preheated && u.RecoverOnly && len(u.MayCut) == 0 && u.Initial.Lack < max(u.Band, caughtUp)+caughtUp
 }
 
-// stocksUp reports whether a unit keeps what it is given hours ahead of a cut. A furnace gets no boost, so turns would only chill its home.
-func (u *Unit) stocksUp() bool { return u.Felt && u.Reluctance == 0 || u.Supply != nil && u.Boost > 0 }
+// stocksUp reports whether a unit keeps what it is given hours ahead of a cut. A furnace gets no boost, nor does a home behind a hub, so turns would only chill those.
+func (u *Unit) stocksUp() bool {
+	return u.Felt && u.Reluctance == 0 && !u.BySetpoint || u.Supply != nil && u.Boost > 0
+}
 
 // tooSoonToWarm reports whether a boost would begin too soon for a unit, if it applied in step k.
 func (x *Section) tooSoonToWarm(u *Unit, k int) bool {

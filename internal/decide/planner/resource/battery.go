@@ -63,11 +63,8 @@ func Battery(nameplate *grid.Device, model *forecast.Battery, reading Reading, t
 			most, _ := model.Accepts(m)
 			supply.accepts[k] = measure.KW(most)
 		}
-		// One that is short, free to catch up and does not has all that its programme wants, until that next charges.
-		if reading.Fresh && !reading.Held && model.Stored < model.Resting && measure.KW(reading.Power) < LeastShare*supply.accepts[0] {
-			for k := 0; k < len(supply.accepts) && supply.usual[k] < LeastShare*supply.accepts[k]; k++ {
-				supply.accepts[k] = 0
-			}
+		if reading.Fresh && !reading.Held && model.Stored < model.Resting {
+			supply.showsItsPace(measure.KW(reading.Power))
 		}
 	}
 

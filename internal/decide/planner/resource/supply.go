@@ -75,6 +75,19 @@ func (s *Store) Accepts() (held, free float32) {
 	return most, max(0, most-s.Supply.usual[s.step])
 }
 
+// showsItsPace takes the draw of one that is short and free to catch up. If it does not, it has all that its programme wants, until that
+// next charges. While the sun shines, it goes on taking as much more than usual as it does now.
+func (s *Supply) showsItsPace(draw float32) {
+	if draw < LeastShare*s.accepts[0] {
+		for k := 0; k < len(s.accepts) && s.usual[k] < LeastShare*s.accepts[k]; k++ {
+			s.accepts[k] = 0
+		}
+	}
+	for k := 0; k < len(s.accepts) && s.sunny[k] > 0; k++ {
+		s.accepts[k] = min(s.accepts[k], s.usual[k]+max(0, draw-s.usual[0]))
+	}
+}
+
 // Spendable returns the kWh that it can supply before it lacks so many levels, if it would have supplied own kWh anyway.
 // It is negative if it lacks more already.
 func (s *Store) Spendable(lack, own float32) float32 {
