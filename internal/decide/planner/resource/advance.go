@@ -95,6 +95,8 @@ func (s *Store) RunFree(drain, hours float32) float32 {
 		draw, surge = min(s.UntilFull(drain, hours), s.Unbounded, accepted), s.surge(hours)
 		s.On = draw == s.Unbounded
 	case !s.Foreseen() && (!s.InStep || s.switches >= echoSwitches):
+		// Its timing is now lost for good. Taken up again after a later cut, all such would seem to start together.
+		s.switches = max(s.switches, echoSwitches)
 		need, mass := s.felt(drain, hours)
 		draw = measure.Clamp(need+s.Lack*mass/max(hours, settleHours), 0, s.Full)
 	default:

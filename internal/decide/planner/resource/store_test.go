@@ -27,3 +27,16 @@ func TestAThermostatsVarianceIsThatOfItsQuarterHours(t *testing.T) {
 		}
 	}
 }
+
+func TestAThermostatThatWasTakenAtItsMeanDoesNotStartAfresh(t *testing.T) {
+	const full, drain, hours = 6, 2, 0.25
+	s := Store{Full: full, Unbounded: full, Band: 0.5, Mass: 5, walls: walls{air: 5}}
+	s.Release()
+	for range 40 { // through a later cut, in which it has no part
+		s.RunFree(drain, hours)
+	}
+	s.InStep = true
+	if draw := s.RunFree(drain, hours); draw < 0.9*drain || draw > 1.1*drain {
+		t.Errorf("as that cut ends it draws %.1f kW, where its mean is %d", draw, drain)
+	}
+}
