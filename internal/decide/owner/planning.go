@@ -60,6 +60,8 @@ type sectionPlanning struct {
 	stuck protocol.Watts
 	// newPeak is as its check gave it then.
 	newPeak planner.NewPeak
+	// toldPeak is the share of the ceiling that the host was last told of, while bookings are to blame for it.
+	toldPeak float64
 	// expected has an entry for each of its commitments whose cut is not over.
 	expected []expectation
 }

@@ -6,12 +6,15 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// hearCheck takes what the planner's check has found, and tells the host once of a peak that bookings have made.
+// hearCheck takes what the planner's check has found, and tells the host of a peak that bookings have made, and again if they raise it.
 func (s *section) hearCheck() {
 	found := s.planner.NewPeak()
-	if found.Booked && !s.newPeak.Booked {
+	if !found.Booked {
+		s.toldPeak = 0
+	} else if share := found.Load.KW() / found.Ceiling.KW(); share > s.toldPeak+0.01 {
+		s.toldPeak = share
 		s.owner.effects.BookedPeaks = append(s.owner.effects.BookedPeaks, fmt.Sprintf("%.1f%% of the ceiling of %s at %s, as booked by %s",
-			100*found.Load.KW()/found.Ceiling.KW(), s.stored().Feeder, found.At.Start().Time().Format(stamp), s.owner.now.Time().Format(stamp)))
+			100*share, s.stored().Feeder, found.At.Start().Time().Format(stamp), s.owner.now.Time().Format(stamp)))
 	}
 	s.newPeak = found
 }

@@ -61,9 +61,12 @@ type checkedSite struct {
 // NewPeak returns what the check last found.
 func (p *Planner) NewPeak() NewPeak { return p.check.found }
 
-// restart takes a whole round that has simulated the plans now held. If the orders have changed, their bookings are in those.
+// restart takes a whole round that has simulated the plans now held. If the orders have changed, any bookings for them are in those.
 func (c *check) restart(r *round, changed bool) {
-	before, sites := c.before, c.sites
+	last, sites := *c, c.sites
+	if changed {
+		last.middles, sites = slices.Clone(c.middles), nil
+	}
 	*c = check{middles: c.middles[:0], baseline: c.baseline[:0], ceiling: c.ceiling[:0], at: r.now}
 	if r.Feeder.Homes < fewestChecked || len(r.Cuts) == 0 {
 		return
@@ -90,9 +93,32 @@ func (c *check) restart(r *round, changed bool) {
 		r.simulate(allocate.AsPlanned) // as the round had it
 	}
 	if c.before, _ = c.highest(r.now.Minute()); changed {
-		c.before = min(c.before, before)
+		unbooked, _ := c.withPlansOf(&last).highest(r.now.Minute())
+		c.before = min(c.before, unbooked)
 	}
 	c.judge(r.now.Minute())
+}
+
+// withPlansOf returns a copy in which each site that has had new plans since an earlier check draws as it did in that.
+// New orders can move the ceiling too, which is no booking's doing.
+func (c *check) withPlansOf(earlier *check) *check {
+	mixed := *c
+	mixed.sites = slices.Clone(c.sites)
+	for i := range mixed.sites {
+		var was checkedSite
+		if i < len(earlier.sites) {
+			was = earlier.sites[i]
+		}
+		if s := &mixed.sites[i]; s.plans != was.plans {
+			s.added = make([]float32, len(c.middles))
+			for k, m := range c.middles {
+				if j, _ := slices.BinarySearch(earlier.middles, m); j < len(was.added) {
+					s.added[k] = was.added[j]
+				}
+			}
+		}
+	}
+	return &mixed
 }
 
 // simulate runs a round's sites as their plans have it. A round takes every freed thermostat to start at once, to be safe. Some will rest, and those do here.

@@ -64,7 +64,7 @@ func Conclude(run *Run, tallies ...*Tally) *Result {
 	return c.result
 }
 
-// judgeBookedPeaks fails any that the dispatcher has found. It tells only of those past bookedPeakPct, and one far past counts as two allowances.
+// judgeBookedPeaks fails any that the dispatcher has found. It tells only of those past bookedPeakPct.
 func (c *conclusion) judgeBookedPeaks() {
 	const bookedPeakPct = 5
 	var worst float64
@@ -76,7 +76,7 @@ func (c *conclusion) judgeBookedPeaks() {
 		}
 	}
 	if finding != "" {
-		c.use("booked_peak", min(worst-100, 2*bookedPeakPct), bookedPeakPct)
+		c.use("booked_peak", worst-100, bookedPeakPct)
 		c.fail("booked_peak", "%s, the worst of %d", finding, len(c.run.BookedPeaks))
 	}
 }
