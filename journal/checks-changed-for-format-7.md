@@ -168,3 +168,12 @@ Twenty new tests of fixes were run on 53d0816d, in the simulator, forecast, sett
 ## Held rows in the test of evidence
 
 `TestADeviceIsNotPaidByFiguresThatAreFrozenLateOrNotBorneOut` now adds what rows hold before it sets them against the report, which counts that. It rules `electric` on sound homes, and allows 15% of their kWh to be held, in the one case with gas. That case's bound on pay fell from 25 kWh to 12.
+
+## The check after bookings, again
+
+| Check | Change |
+|---|---|
+| `booked_peak` | Stricter. It no longer stops at two allowances, so a run whose record is over 1 can fail. The owner reports a peak again whenever it grows by a point |
+| Its blame, when orders change | Narrower. Bookings answer for what the changed plans add under the new ceiling. An extension that only lowered the ceiling used to be blamed on them. The alarm is raised as before |
+| Its model | It counts the heat that tanks take before a cut, and no longer starts long-freed thermostats together as a second cut ends. [Both were errors](no-peak-at-the-end.md) |
+| `TestPlansMadeInPreheatingStillEndInABookedPeak` | Replaced by strict tests, one of which cuts the links and judges what homes draw |

@@ -67,5 +67,5 @@ Four failing nights of 5,200 homes were played again. 5006 went from 105.5 to 98
 - **Chance on small transformers.** On 5028, each twin overloads 9.4 transformers on average against the other four, the run 8 against all five, and the guard allows 5. Four of 13 overloads that I looked at came within half an hour of the transformer's last plan ending, so the last tank's turn may add some.
 - **The forecast.** Heat pumps that lock out for the first time put the morning's load 5 to 22% above it (5037, 5081). Late in some recoveries the heaters' baseline falls by a quarter within an hour (5073, 6019).
 - **`low-watts`** recovers in 357 to 362 minutes, against 321 at 5446114d. Its transformers bind, and it spends 79% of the twins' time over their limits, where it spent 94%. Which rule did that is not traced.
-- **[Plans that last to their deadline](bugs/plans_end_owing_at_their_deadline.md)** book a peak most of a day ahead.
+- **[Plans that last to their deadline](bugs/plans_end_owing_at_their_deadline.md)** booked a peak most of a day ahead, until [a round came to spend its margins on that](no-peak-at-the-end.md).
 - Feeders of under 800 homes have none of the feedback.

@@ -32,4 +32,4 @@ I had expected first plans to trip it most, since they have the least room. None
 
 It also showed a true fault that the twins had not yet been asked about. On a drawn night of baseboards it tripped in every other round of preheating, and the whole night then reached 126%. Rounds had moved to every 15 minutes, while a transformer rested for 19, so the load swung with a period of half an hour. My first guess was that the credit for unused turns was to blame. Removing it left 120%. [A shorter rest](only-the-room-that-is-needed.md) left 106%.
 
-It still trips on about one drawn night in nine, which is [an open bug](bugs/waves_book_a_peak.md). Just after a call it adds up to two simulations of the feeder, to the 17 of the call and its next round.
+It then tripped on about one drawn night in nine. Most of those were [real peaks at the end of plans](no-peak-at-the-end.md), and the rest are [an open bug](bugs/waves_book_a_peak.md). Just after a call it adds up to two simulations of the feeder, to the 17 of the call and its next round.

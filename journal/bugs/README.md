@@ -57,7 +57,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A series' first peak can get less when it is moved, or cancelled and called again](peak_called_again_can_get_less.md)
 - [Pickup schedules free cars into an overload](pickup_frees_cars_into_overload.md)
 - [A pickup refuses tomorrow's call](pickup_refuses_tomorrows_call.md)
-- [Plans that are made before a cut can end in a peak most of a day later](plans_end_owing_at_their_deadline.md)
 - [A polled battery keeps a dead hub's limit](polled_battery_keeps_dead_hubs_limit.md)
 - [A cancel held preheated homes for hours, with room to spare](preheated_homes_held_with_room_to_spare.md)
 - [Preheated homes that read in whole degrees are underreported](preheated_whole_degree_homes_underreported.md)
@@ -821,6 +820,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device with a keep-alive of one or two seconds lost its reports](pings_use_up_reports.md)
 - [A plan was fitted twice in one wave, and the ledger refused its booking](plan_fitted_twice.md)
 - [A plan puts its home in events that it was not made for](plan_joins_events_that_it_does_not_name.md)
+- [Plans that were made before a cut ended in a peak most of a day later](plans_end_owing_at_their_deadline.md)
 - [An edit of the backup policy undid another admin's new key](policy_edit_undoes_new_backup_key.md)
 - [A test of postponing watched the follower that need not postpone](postponing_test_watches_the_heir.md)
 - [A power cut dated 1970 stalled its shard](power_cut_note_1970_stalls_shard.md)

@@ -63,6 +63,8 @@ type Planner struct {
 	undrawn, scatter float32
 	// leisure is as the last rounds' verdicts had it.
 	leisure allocate.Leisure
+	// haste is the share of its margins that the last whole round spent, to end in no peak.
+	haste float32
 	// behindUntil is until when its recovery counts as running late.
 	behindUntil protocol.Minute
 	// outlook and guide are from the last whole round.
@@ -312,7 +314,7 @@ func (p *Planner) steer(r *round, changed bool) {
 		r.Guide.Keep(&p.guide)
 		if next == nil || next.Last <= 0 || next.End-r.Origin() < brink || !r.AtRisk() {
 			r.KeepFlat()
-			r.simulate(allocate.Afresh)
+			p.simulateIdeal(r)
 			p.guide = r.Guide
 			return
 		}
@@ -330,7 +332,7 @@ func (p *Planner) steer(r *round, changed bool) {
 		r.Guide.Level = min(p.guide.Level, max(r.DepthOf(next).Level, 1e-3))
 		r.KeepFlat()
 	}
-	r.simulate(allocate.Afresh)
+	p.simulateIdeal(r)
 	if next != nil && next.Last > 0 {
 		r.Guide.Level, p.cutEnd, p.ask = max(r.DepthOf(next).Level, 1e-3), next.End, r.Steps[next.First].Ask
 	}

@@ -134,7 +134,7 @@ func (r *round) add(position int) {
 func (r *round) addAll() {
 	r.SetRise()
 	r.Guide.Rise, r.Feeder.Baseline, r.Feeder.Lift = r.Rise, r.Series(), r.Series()
-	r.Feeder.Risen, r.Feeder.Beyond = r.Series(), r.Series()
+	r.Feeder.Peak, r.Feeder.Risen, r.Feeder.Beyond = r.Series(), r.Series(), r.Series()
 	for position := range r.section.Len() {
 		r.add(position)
 	}

@@ -78,8 +78,9 @@ func (x *Section) keepForErrors(k int) {
 	if !x.large() || !x.distant(k) {
 		return
 	}
-	x.auction.reserve(risk.Quantile*x.Feeder.Swing(), recovered)
+	kept := (1 - x.hasteIn(k)) * x.Feeder.Swing()
+	x.auction.reserve(kept*risk.Quantile, recovered)
 	if len(x.Cuts) > 0 && x.Steps[0].From <= x.Cuts[0].Start {
-		x.auction.reserve(risk.Likely*x.Feeder.Swing(), strongest)
+		x.auction.reserve(kept*risk.Likely, strongest)
 	}
 }

@@ -64,6 +64,6 @@ func (x *Section) lowerCeiling() {
 // on their transformers, it would otherwise go to stores that can wait.
 func (x *Section) keepFromWarm(k int) {
 	if x.mode == Afresh && x.fromWarm != nil {
-		x.auction.reserve(x.fromWarm[k], recovered+warmEnough/2)
+		x.auction.reserve((1-x.hasteIn(k))*x.fromWarm[k], recovered+warmEnough/2)
 	}
 }

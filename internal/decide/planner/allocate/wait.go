@@ -43,6 +43,16 @@ func (x *Section) fills(s *Site, u *Unit, k int) bool {
 	return u.Waits && u.Boost > 0 && u.enlisted && x.preheats(s, k) && k+fillSteps >= x.Steps[k].Cut.First && !u.Dismissed.Has(k)
 }
 
+// topsUp reports whether a turn that a unit's plan gives it in step k is for that. Such a plan names no boost.
+// If the turn has begun, the unit is full already.
+func (x *Section) topsUp(u *Unit, k int) bool {
+	c := x.Steps[k].Cut
+	if !u.Waits || c == nil || c.Warming == 0 || k >= c.First || k+fillSteps < c.First {
+		return false
+	}
+	return u.Following.cap(k) > 0 && (u.Following.cap(0) == 0 || c.First > fillSteps+1)
+}
+
 // unserved returns the levels that a unit would lack after step k with no turn in it.
 func (x *Section) unserved(u *Unit, k int) float32 {
 	return u.Lack + u.Drain[k]*x.Steps[k].Hours/u.Mass

@@ -33,6 +33,8 @@ type Feeder struct {
 	Homes int
 	// Baseline is its load with no event, by step.
 	Baseline []float32
+	// Peak is the no-event peak that its ceiling rests on, scaled as its events allow, by step.
+	Peak []float32
 	// Lift is how far the load to come lies above its ceiling, by step. Only homes that are due may use that, and it is no reason for a deeper cut.
 	Lift []float32
 	// Risen is the part of its ceiling that rests on a peak which is more than eight hours after the cut, by step.
@@ -81,6 +83,7 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 		if f.uncut(k) {
 			peak = max(peak, measure.KW(f.Outlook.UnprovenPeak(from, until)))
 		}
+		d.Peak[k] = peak * float32(max(pct, 100)) / 100
 		if ceiling[k] = peak * float32(pct) / 100; d.Homes < SmallFeeder {
 			ceiling[k] += coincidentTurns * d.LargestTurn
 		} else {

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/verify/judge"
-	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
@@ -48,14 +47,5 @@ func TestPreheatedHomesThatReadWholeDegreesAreStillUnderreported(t *testing.T) {
 	t.Parallel()
 	if mean, _ := overSeeds(t, "preheated-whole-degrees", 4, reportError); mean <= 0.12 || mean > 0.33 {
 		t.Error("the worst quarter hour is known to be about 0.23 kW a home out")
-	}
-}
-
-// See journal/bugs/plans_end_owing_at_their_deadline.md.
-func TestPlansMadeInPreheatingStillEndInABookedPeak(t *testing.T) {
-	short.Skip(t)
-	t.Parallel()
-	if _, most := overSeeds(t, "plans-end-owing", 2, func(r *judge.Result) float64 { return r.AllowanceUsed["booked_peak"] }); most <= 1 {
-		t.Error("about 107% of the no-event peak is known to be booked for the plans' last half hour")
 	}
 }
