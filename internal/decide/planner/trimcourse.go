@@ -54,6 +54,10 @@ func (t *trimmer) follow(s *site, home *trimmedHome, changed int, next *protocol
 			default:
 				// Its swings are the same with or without a trim, and the report shows them sooner than they could be foreseen.
 				draw, claim = noEvent, max(noEvent, m.drawing)
+				// But where it has got to in its swing decides what it draws in a first turn.
+				if u.Felt && u.Band > 0 && plan.Caps.At(now+protocol.Minute(course-1)) != protocol.Free {
+					u.RunFree(u.Drain[k], minuteHours)
+				}
 			}
 			drawn[i], usual[i], given[i] = drawn[i]+draw, usual[i]+noEvent, given[i]+noEvent-draw
 			if claimed != nil {
