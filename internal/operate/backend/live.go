@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/views"
 	"northmere.example/rebound/internal/model/grid"
@@ -31,7 +32,7 @@ func (b *Backend) NextLive(ctx context.Context, after time.Time) (*schema.LiveSa
 // FeedLive takes the live feed's samples until ctx ends. Every server takes them all, so that a reader can resume on any.
 func (b *Backend) FeedLive(ctx context.Context) {
 	defer b.live.Fail(schema.Errorf(schema.Unavailable, "this server is stopping"))
-	last := map[grid.Shard]*views.Live{}
+	last := &liveParts{shards: map[grid.Shard]*views.Live{}}
 	for {
 		now := b.Host.Clock.Now()
 		at := now - now%protocol.Instant(liveEvery)
@@ -46,33 +47,49 @@ func (b *Backend) FeedLive(ctx context.Context) {
 	}
 }
 
-// sampleLive brings each shard's last part up to date, and adds them up. It fails if no shard answers.
-func (b *Backend) sampleLive(ctx context.Context, at protocol.Instant, last map[grid.Shard]*views.Live) (*schema.LiveSample, error) {
+// liveParts is what a server last heard for the live feed.
+type liveParts struct {
+	shards map[grid.Shard]*views.Live
+	// synced is the last sample for which its control state was known to be current. Shards may answer a server long before that is so.
+	synced protocol.Instant
+}
+
+// sampleLive brings the last parts up to date, and adds them up. It fails if no shard answers.
+func (b *Backend) sampleLive(ctx context.Context, at protocol.Instant, last *liveParts) (*schema.LiveSample, error) {
 	ctx, cancel := b.Host.WithTimeout(ctx, livePatience)
 	defer cancel()
-	var shards []grid.Shard
+	groups := []grid.Shard{grid.Shard(host.ControlGroup)}
+	b.Host.PeekControl(func(s *control.State) { groups = append(groups, s.Directory.Shards()...) })
+	parts := make([]*views.Live, len(groups)-1)
+	errs := b.each(groups, func(i int, id grid.Shard) error {
+		if i == 0 {
+			return b.Host.Sync(ctx, host.ControlGroup)
+		}
+		view, err := b.query(ctx, id, owner.Query{Live: at})
+		if parts[i-1] = last.shards[id]; err == nil {
+			parts[i-1] = view.Live
+		}
+		return err
+	})
+	for i, id := range groups[1:] {
+		last.shards[id] = parts[i]
+	}
+	switch {
+	case errs[0] == nil:
+		last.synced = at
+	case last.synced == 0 || last.synced > at:
+		return nil, schema.Errorf(schema.Unavailable, "this server has no live figures, since it has yet to catch up: %v", errs[0])
+	}
+	if len(parts) > 0 && !slices.Contains(errs[1:], nil) {
+		return nil, schema.Errorf(schema.Unavailable, "this server has no live figures, since no shard answered it: %v", errs[1])
+	}
 	var events []livefeed.Event
 	b.Host.PeekControl(func(s *control.State) {
-		shards = s.Directory.Shards()
 		for _, e := range slices.Backward(s.Events(at)) {
 			if e.Phase == schema.Cutting || e.Phase == schema.Recovering {
 				events = append(events, livefeed.Event{ID: e.ID, Phase: e.Phase, TargetKW: e.AdmittedAt(at.Time())})
 			}
 		}
 	})
-	parts := make([]*views.Live, len(shards))
-	errs := b.each(shards, func(i int, id grid.Shard) error {
-		view, err := b.query(ctx, id, owner.Query{Live: at})
-		if parts[i] = last[id]; err == nil {
-			parts[i] = view.Live
-		}
-		return err
-	})
-	for i, id := range shards {
-		last[id] = parts[i]
-	}
-	if len(errs) > 0 && !slices.Contains(errs, nil) {
-		return nil, schema.Errorf(schema.Unavailable, "this server has no live figures, since no shard answered it: %v", errs[0])
-	}
-	return livefeed.Sum(at, parts, events), nil
+	return livefeed.Sum(at, parts, events, last.synced), nil
 }

@@ -88,7 +88,7 @@ func twoShards() []*views.Live {
 var running = []Event{{ID: 1, Phase: schema.Cutting, TargetKW: 36}, {ID: 2, Phase: schema.Recovering}}
 
 func TestFeedersAndEventsAddUpToTheFleet(t *testing.T) {
-	sample := Sum(noon, twoShards(), running)
+	sample := Sum(noon, twoShards(), running, noon)
 	want := schema.LiveCut{TargetKW: 36, ReductionKW: 48, ErrorKW: round(math.Sqrt(3*4*4 + 9*9)), RoomUpKW: 21, RoomDownKW: 36}
 	if fleet := sample.Fleet; fleet.LiveCut != want || fleet.LoadKW != 300 || fleet.DevicesKW != 120 {
 		t.Errorf("the fleet has %+v, want %+v", fleet, want)
@@ -118,9 +118,17 @@ func TestQualityFollowsEachPlacesWorstPart(t *testing.T) {
 	} {
 		parts := twoShards()
 		c.change(parts)
-		sample := Sum(noon, parts, running)
+		sample := Sum(noon, parts, running, noon)
 		if sample.Fleet.Quality != c.fleet || sample.Feeders[0].Quality != c.ash || sample.Fleet.LoadKW != c.loadKW || sample.Fleet.TargetKW != 36 {
 			t.Errorf("%s: the fleet has %+v, and ash %+v", name, sample.Fleet, sample.Feeders[0])
 		}
+	}
+}
+
+func TestWhatOneFeederHasLostComesOffTheFleetsRoom(t *testing.T) {
+	parts := twoShards()
+	parts[0].Sections[0].Cuts[0].RoomKW = -4
+	if sample := Sum(noon, parts, running, noon); sample.Fleet.RoomUpKW != 10 || sample.Feeders[0].RoomUpKW != 14 || sample.Feeders[1].RoomUpKW != 0 {
+		t.Errorf("it is %+v", sample)
 	}
 }

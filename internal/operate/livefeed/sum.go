@@ -26,17 +26,17 @@ type Event struct {
 	TargetKW float64
 }
 
-// Sum adds up the latest part of each shard, which is nil for one that has never answered.
-func Sum(at protocol.Instant, parts []*views.Live, events []Event) *schema.LiveSample {
+// Sum adds up the latest part of each shard, which is nil for one that has never answered. The events were last known to be so at eventsAsOf.
+func Sum(at protocol.Instant, parts []*views.Live, events []Event, eventsAsOf protocol.Instant) *schema.LiveSample {
 	unknown := slices.Contains(parts, nil) // such a shard may hold a part of any feeder
-	fleet, feeders := &place{asOf: at, partial: unknown}, map[string]*place{}
+	fleet, feeders := &place{asOf: eventsAsOf, partial: unknown}, map[string]*place{}
 	for _, part := range parts {
 		if part == nil {
 			continue
 		}
 		for _, section := range part.Sections {
 			if feeders[section.Feeder] == nil {
-				feeders[section.Feeder] = &place{asOf: at, partial: unknown}
+				feeders[section.Feeder] = &place{asOf: eventsAsOf, partial: unknown}
 			}
 			fleet.add(at, part.AsOf, section)
 			feeders[section.Feeder].add(at, part.AsOf, section)
