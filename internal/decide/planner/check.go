@@ -6,6 +6,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -77,6 +78,9 @@ func (c *check) restart(r *round, changed bool) {
 	for k := range r.Steps {
 		step := &r.Steps[k]
 		from, until := r.Cuts[0].Start-peakSince, max(step.Until, step.Cut.End)+peakUntil
+		if !step.Ahead() { // a recovery may use a peak that comes before its debts are judged
+			until = max(until, step.Cut.End+commitment.Recovery+constraint.FineStep)
+		}
 		peak := max(r.Outlook.Peak(min(from, step.From), until), r.Outlook.UnprovenPeak(from, until))
 		c.middles, c.baseline = append(c.middles, step.Middle()), append(c.baseline, r.Feeder.Baseline[k])
 		c.ceiling = append(c.ceiling, max(r.Feeder.Baseline[k], measure.KW(peak)*float32(max(100, r.ceilingPct(step.From)))/100))
