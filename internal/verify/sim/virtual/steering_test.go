@@ -1,10 +1,12 @@
 package virtual
 
 import (
+	"strings"
 	"testing"
 
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/internal/verify/short"
+	"northmere.example/rebound/internal/verify/sim/nights"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
@@ -68,6 +70,17 @@ timeline: [{at: d1 17:50, do: call_event, event: E1, start: d1 18:00, duration_m
 `, 1).Events[0]
 	if t.Log(*e.Mean); *e.Mean < 0.45 || *e.Mean > 0.7 {
 		t.Errorf("its first minutes gave %.3f kW a home", *e.Mean)
+	}
+}
+
+// Rooms that are about to call for heat get a cut's first turns. Taken to stay satisfied until then, they were reported to give 0.44.
+func TestACutOfBaseboardsInLightAirBeginsAtItsPromise(t *testing.T) {
+	night, _, _ := strings.Cut(nights.Recipe{Homes: 1300, Mood: nights.Calm}.Draw(22000).Scenario, "timeline:")
+	e := playOnce(t, strings.Replace(night, "end: d2 04:10", "end: d1 18:04", 1)+`
+timeline: [{at: d1 17:50, do: call_event, event: E1, start: d1 18:00, duration_min: 60, ask_kw_per_home: 0.5}]
+`, 1).Events[0]
+	if t.Log(*e.Reported); *e.Reported < 0.5 || *e.Reported > 0.7 {
+		t.Errorf("its first minutes were reported to give %.3f kW a home", *e.Reported)
 	}
 }
 
