@@ -25,7 +25,7 @@ Figures here belong to the commits that they name, and [the changelog](../CHANGE
 | The whole design | [Leases, fencing and reservation](leases-fencing-reservation.md); [why a cluster](why-a-cluster.md); [departures from the starting design](departures-from-the-starting-design.md); [the first whole version](first-whole-version.md); [reviewing the grown design](design-review.md) |
 | Events and the ledger | [Admission across shards](admission.md); [promising no kW twice](commitments.md); [versioned desired state](desired-state.md); [plans that may never arrive](half-delivered-events.md); [shards hold whole feeders](sections-by-feeder.md); [the record's layout](record-layout.md); [keeping past ledgers](keeping-past-ledgers.md); [notes after a factory reset](notes-after-a-reset.md); [headroom in the running minute](the-running-minute.md); [catching up](catching-up.md); [charging for the cold](charging-for-the-cold.md); [one permit for each device](permits.md); [one roll for each event](the-roll.md); [what was shown is what is booked](what-was-shown-is-what-is-booked.md) |
 | Planning | [One store, and an objective](one-store-one-objective.md); [any plan may be the last](any-plan-may-be-the-last.md); [one capacity](one-capacity.md); [more kW from the same homes](more-from-the-same-homes.md); [what binds in the cold](limits-in-the-cold.md); [an auction of turns](auction-of-turns.md); [turns or unbroken runs](turns-or-unbroken-runs.md); [planning once or replanning](replanning.md); [first plans alone](first-plans-alone.md); [more from tight grids](more-from-tight-grids.md); [where a recovery's room goes](room-in-a-recovery.md); [deadlines and stranded homes](stranded-homes.md); [making up across feeders](making-up-across-feeders.md); [a peak measured from a lull](a-peak-measured-from-a-lull.md); [days of peaks](days-of-peaks.md); [several cuts in one plan](episodes.md); [a feeder's limit](a-feeders-limit.md); [budgets that move](budgets-that-move.md); [house meters](house-meters.md); [protection](protection.md); [three nights of deep cold](three-nights.md); [tonight's list](tonights-list.md); [charging pickups](charging-pickups.md); [loads that wait](loads-that-wait.md); [charging cars early under protection](charging-early.md); [steering a cut](steering-a-cut.md), and [what its overshoot was made of](what-overshoot-was-made-of.md); [which promises still fail](which-promises-still-fail.md); [a target that moves](a-target-that-moves.md); [the ceiling before the six hours](ceiling-before-the-six-hours.md); [only the room that is needed](only-the-room-that-is-needed.md); [what a recovery looks ahead to](what-a-recovery-looks-ahead-to.md); [late recoveries](late-recoveries.md); [timed holds](timed-holds.md); [the check after bookings](the-check-after-bookings.md); [no peak at the end of a plan](no-peak-at-the-end.md) |
-| Forecasts | [Learning houses](learning-houses.md); [real equipment and doubted devices](real-equipment.md); [the room as a witness](the-room-as-a-witness.md); [figures that come late](figures-that-come-late.md); [histories that lack a part](histories-that-lack-a-part.md); [telling a bad meter from an odd night](the-intake.md); [a fixed or a learned reserve](reserve-fixed-or-learned.md); [a modelled baseline or held-out transformers](baseline-model-or-held-out.md); [gaps and replanning](gaps-and-replanning.md); [the echo of a power cut](the-echo-of-a-power-cut.md); [weekly habits](weekly-habits.md); [tracing a wrong report](tracing-a-wrong-report.md); [reports that the weather had skewed](mirrors.md); [an honest band](an-honest-band.md); [foreseeing real homes](real-homes-foreseen.md); [what binds real homes](what-binds-real-homes.md); [what the planner is told](what-the-planner-is-told.md); [one margin for a promise](one-margin.md); [one screen for every meter](one-screen-for-every-meter.md); [the echo, from the home itself](the-echo-from-the-home-itself.md); [an honest promise](an-honest-promise.md); [where the kW are](where-the-kw-are.md); [the holdout](the-holdout.md); [sorting wrong reports by cause](sorting-wrong-reports.md); [paying by evidence](paying-by-evidence.md); [what protection would have withheld](what-protection-would-have-withheld.md) |
+| Forecasts | [Learning houses](learning-houses.md); [real equipment and doubted devices](real-equipment.md); [the room as a witness](the-room-as-a-witness.md); [figures that come late](figures-that-come-late.md); [histories that lack a part](histories-that-lack-a-part.md); [telling a bad meter from an odd night](the-intake.md); [a fixed or a learned reserve](reserve-fixed-or-learned.md); [a modelled baseline or held-out transformers](baseline-model-or-held-out.md); [gaps and replanning](gaps-and-replanning.md); [the echo of a power cut](the-echo-of-a-power-cut.md); [weekly habits](weekly-habits.md); [tracing a wrong report](tracing-a-wrong-report.md); [reports that the weather had skewed](mirrors.md); [an honest band](an-honest-band.md); [foreseeing real homes](real-homes-foreseen.md); [what binds real homes](what-binds-real-homes.md); [what the planner is told](what-the-planner-is-told.md); [one margin for a promise](one-margin.md); [one screen for every meter](one-screen-for-every-meter.md); [the echo, from the home itself](the-echo-from-the-home-itself.md); [an honest promise](an-honest-promise.md); [where the kW are](where-the-kw-are.md); [the holdout](the-holdout.md); [sorting wrong reports by cause](sorting-wrong-reports.md); [defrosts in the audit](defrosts-in-the-audit.md); [paying by evidence](paying-by-evidence.md); [what protection would have withheld](what-protection-would-have-withheld.md) |
 | Replication | [The start-up gate](start-up-gate.md); [elections](elections.md); [time from synchronised clocks](time-from-synchronised-clocks.md); [a clock is a witness](clocks-are-witnesses.md); [a time that no device has borne out](unwitnessed-time.md); [holes in a disk](holes-in-a-disk.md); [whose disk is this](whose-disk.md); [what a restore must not trust](restores.md); [deaf servers](deaf-servers.md); [going round a broken link](detours.md); [congested servers](congested-servers.md); [changing a format](changing-a-format.md); [a format level](a-format-level.md); [the release as the oracle](the-release-as-oracle.md); [replicas that differ](replicas-that-differ.md); [converting released data](converting-released-data.md); [states in pieces](states-in-pieces.md); [models in rows](models-in-rows.md); [generated messages](generated-messages.md); [a test that failed only under load](a-refusal-under-load.md); [thresholds and mechanics](replication-in-detail.md); [confirmed checkpoints](confirmed-checkpoints.md); [leaving old format levels](leaving-old-levels.md); [pay across leaps of the time](pay-across-leaps.md); [steady under overload](steady-under-overload.md); [leases and workers](leases-and-workers.md) |
 | The device edge | [Wrong times and failed storage](a-device-that-is-told-wrong.md); [the bridge to makers' clouds](the-bridge.md); [abilities, and a freed thermostat](abilities.md); [a readiness loop](edge-readiness-loop.md); [gateways find owners](edge-relay.md); [pacing plans](pacing-plans.md); [making room for callers](making-room-for-callers.md); [why not CoAP](edge-coap.md); [what a report costs](edge-cost-of-a-report.md), and [how it fell](edge-cold-memory-and-wake-ups.md); [a hub in the home](a-hub-in-the-home.md); [reading its drivers](reading-the-drivers.md); [trying it](trying-the-hub.md); [more kW behind it](more-behind-hubs.md) |
 | Speed and scale | [The whole fleet on one machine](speed-of-the-whole-fleet.md); [arming](arming.md); [budgets for work that can wait](budgets.md); [planning aside](planning-aside.md); [a cold call at full size](a-cold-call-at-full-size.md); [what the drills waited for](what-the-drills-waited-for.md); [searching on a sample](searching-on-a-sample.md); [each search once](each-search-once.md); [finding what each feeder can give before booking any](sounding.md); [homes that are armed late](late-joiners.md); [a server's memory](memory.md); [failover under load](failover-under-load.md); [servers at rest](servers-at-rest.md); [on separate machines](separate-machines.md); [sites](sites.md); [six million devices](six-million-devices.md), and [where they wait](where-six-million-devices-wait.md); [a whole night on real servers](the-whole-night-on-real-servers.md) |

@@ -6,6 +6,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 - [An amendment can get less than a cancel and a call](amendment_gets_less_than_cancel_and_call.md)
 - [Late in a long recovery, the baseline of inverters in heavy houses sinks](baseline_sinks_late_in_recovery.md)
+- [A cut in sunshine is misreported where batteries charge from panels](batteries_in_sunshine_misreported.md)
 - [A call just after a flicker passes a transformer's limit](call_after_a_flicker_passes_the_limit.md)
 - [At six million devices, a call soon after a fleet-wide cancel is refused for want of processors](call_after_large_cancel_is_refused.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
@@ -311,6 +312,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In deep cold a call was admitted at a small part of what its homes gave](deep_cold_admits_little.md)
 - [The ledger charged no backup strips in deep cold, and believed any normal draw](deep_cold_hides_strips.md)
 - [A defrost behind a hub could pass its cap](defrost_behind_hub_passes_cap.md)
+- [Behind coarse sensors, the baseline lacked the strips of defrosts](defrost_strips_missing_from_baseline.md)
 - [A meter's peak was read as its mean](demand_column_read_for_energy.md)
 - [A person who was made a viewer kept an admin's session](demoted_person_keeps_admin_session.md)
 - [A derating took back no turn from homes that had moved in](derate_after_move_ignored.md)

@@ -34,7 +34,7 @@ type diary struct {
 }
 
 type page struct {
-	// watts is the mean draw, and level that while it ran. level is zero in a silence.
+	// watts is the mean draw, and level that while its main stage ran alone. level is zero in a silence.
 	watts   protocol.Watts  `wire:"1"`
 	level   protocol.Watts  `wire:"2"`
 	seconds int32           `wire:"3"`
@@ -44,6 +44,8 @@ type page struct {
 	telling  int32           `wire:"5"` // 1 if it is, as in thermal.Entry
 	// late is the hundredths of the page by which its heat came after the middle.
 	late int32 `wire:"7"`
+	// thaws is 1 if its strips would have run in a defrost, and in nothing else.
+	thaws int32 `wire:"4460,since7"`
 }
 
 // timing is when a heater has drawn since its last page. Light air forgets much of its heat within one. A run that ends
@@ -74,7 +76,7 @@ func (d *device) keepDiary(now protocol.Instant, due bool) {
 	}
 	y, power := d.diary, float32(d.lastPower())
 	if y != nil {
-		if y.since.add(float32(d.Drawn-y.drawn), hours(d.At.Sub(y.at))); !d.off(power) {
+		if y.since.add(float32(d.Drawn-y.drawn), hours(d.At.Sub(y.at))); !d.off(power) && !d.stripsRun(power) {
 			y.level.add(power, unlimited)
 		}
 	}
@@ -96,9 +98,14 @@ func (d *device) keepDiary(now protocol.Instant, due bool) {
 	// A unit that is off or flat out answers no draught. If such pages said nothing of the house, its free heat would have to explain them.
 	// An inverter's rests go with its runs at its least, which tell nothing.
 	const flatOut = 0.97
-	between := (d.steers() || !d.off(float32(p.watts))) && float32(p.watts) < flatOut*d.nameplate.Rated
+	p.level = protocol.Watts(y.level.value)
+	if count == 1 && d.showsDefrosts() {
+		p.thaws = 1
+	}
+	main, _ := d.stages(p)
+	between := (d.steers() || !d.off(main)) && main < flatOut*d.nameplate.Rated
 	steered := d.undisturbed(now) && between && (d.steers() || d.pumps() && !d.unit.switches)
-	if p.level = protocol.Watts(y.level.value); count == 1 && !steered {
+	if count == 1 && !steered {
 		p.telling, p.late = 1, y.since.hundredthsLate()
 	} else if apart := celsius(d.setpoint - d.indoor); steered && max(apart, -apart) < d.step() && !d.off(power) {
 		p.setpoint = d.setpoint
@@ -134,7 +141,9 @@ func (d *device) account(until protocol.Minute, air *[thermal.AuditSteps]thermal
 			a, share := air[step], float32(p.seconds)/3600/thermal.AuditHours
 			heat, perBend := d.plant.Heat(float32(p.watts), a)*d.plant.Rated/1000, float32(0)
 			if d.mirror != nil {
-				heat, perBend = d.mirroredUnit().Heat(float32(p.watts), float32(p.level), a)
+				main, strips := d.stages(p)
+				heat, perBend = d.mirroredUnit().Heat(main, float32(p.level), a)
+				heat = heat*d.heatingShare(p) + strips/1000 + d.thawOverstated(a)
 			}
 			spare := heat - h.Loss*(celsius(before+p.indoor)/2-a.Balance)
 			entries = append(entries, thermal.Entry{Spare: share * spare, PerBend: share * perBend, Late: share * heat * float32(p.late) / 100,

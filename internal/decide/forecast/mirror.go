@@ -33,7 +33,7 @@ type mirror struct {
 	lately mean `wire:"11"`
 }
 
-const latelyMinutes = 15
+const latelyMinutes, stripsHoldWithin = 15, 0.15 // degrees
 
 // needsMirror reports whether the device should have a mirror. It keeps one until that shows it to be a plain house after all.
 func (d *device) needsMirror() bool {
@@ -73,7 +73,8 @@ func (d *device) steers() bool {
 func (d *device) control(a thermal.Air) thermal.Control {
 	c, z := d.trackedControl(a), d.transformer.zone
 	if d.audited() {
-		c.Body, c.Frost, c.Thaw = d.auditedBody(), 0, 0 // its heat is reckoned as if defrosts gave some
+		c.Body, c.Frost, c.Thaw = d.auditedBody(), 0, d.thaw() // its compressor is reckoned to give heat in defrosts too
+		c.Balance += d.thawOverstated(d.transformer.zone.now) / c.Loss
 	} else if !d.tracked() {
 		c.Balance, c.COP = z.now.Balance, z.now.COP
 	}
@@ -87,8 +88,8 @@ func (d *device) trackedControl(a thermal.Air) thermal.Control {
 		Body: m.tracker.Body(&z.mirrors.crowd, a), Unit: d.mirroredUnit(), Setpoint: d.noEventSetpoint(), Band: z.deadband(),
 		Sag: m.sag.or(z.mirrors.sag.or(thermal.StripsSag)),
 	}
-	if f := d.frost(false); d.tracked() && d.pumps() {
-		c.Frost, c.Thaw = f.share(), f.thaw.value*d.plant.Strips
+	if d.tracked() && d.pumps() {
+		c.Frost, c.Thaw = d.frost(false).share(), d.thaw()
 	}
 	return c
 }
@@ -191,6 +192,10 @@ func (d *device) seenPhase(c *thermal.Control) thermal.Phase {
 	power := d.mirror.last.power
 	if m := d.mirror; d.audited() && !d.seesFinely() && m.spreadAt != 0 {
 		air, walls = m.phases[0].Air, m.phases[0].Walls // its draw says more than its sensor
+	}
+	// Strips hold a room at one temperature. A mirror that began a reading's error from that would run them flat out, or not at all.
+	if held := c.Setpoint - c.Sag; c.Unit.Strips > 0 && max(air-held, held-air) <= stripsHoldWithin {
+		air = held
 	}
 	if c.Unit.Strips > c.Unit.Top && power > c.Unit.Strips {
 		power -= c.Unit.Strips

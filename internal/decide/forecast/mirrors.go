@@ -165,6 +165,9 @@ func (d *device) track(now protocol.Instant, a thermal.Air) {
 	switch {
 	case d.tooCoarse():
 		m.tracker = thermal.NewTracker(d.house, d.plant, d.temperature(), d.wallTemperature())
+		if d.pumps() && !d.thermometer.Blind() {
+			d.watchThaw(d.undisturbed(now), celsius(d.setpoint)-next.indoor, next.power)
+		}
 	case unbroken && sound:
 		d.followStep(a, d.undisturbed(now), thermal.Step{
 			Hours: hours(during), Watts: float32(drawn) / hours(during), First: last.power, Last: next.power, Before: last.indoor, Indoor: next.indoor, Grain: d.step(),
@@ -188,7 +191,7 @@ func (d *device) feedsMirror() bool { return d.tracked() && !d.audited() }
 const longestStep = 6 * protocol.OneMinute
 
 func (d *device) followStep(a thermal.Air, alone bool, s thermal.Step) {
-	m, all, f := d.mirror, &d.transformer.zone.mirrors, d.frost(false)
+	m, all := d.mirror, &d.transformer.zone.mirrors
 	sag, present := celsius(d.setpoint)-s.Indoor, d.frost(d.Mode == protocol.ModePlan)
 	d.watchTop(s, sag)
 	u := d.mirroredUnit()
@@ -206,17 +209,11 @@ func (d *device) followStep(a thermal.Air, alone bool, s thermal.Step) {
 	if all.crowd.Known {
 		present.add(o)
 	}
-	d.plant.Thaw = f.thaw.value * u.Strips
-	const thawMemory, ownMemory, zoneMemory = 50_000, 100, 1000 // steps
-	switch {
-	case !alone || u.Strips == 0:
-	case o.Sliding && sag > flatOutSag:
+	d.watchThaw(alone, sag, s.Last)
+	const ownMemory, zoneMemory = 100, 1000 // steps
+	if alone && u.Strips > 0 && o.Sliding && sag > flatOutSag {
 		m.sag.add(sag, ownMemory)
 		all.sag.add(sag, zoneMemory)
-	case sag < flatOutSag && s.Last > max(u.Strips, u.Top+u.Strips/2):
-		f.thaw.add(1, thawMemory)
-	case sag < flatOutSag && !d.off(s.Last):
-		f.thaw.add(0, thawMemory)
 	}
 }
 

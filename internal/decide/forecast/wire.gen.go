@@ -1728,6 +1728,19 @@ func (m *diary) WriteWire(w *wire.Writer) {
 			}
 			w.End(at)
 		}
+		{
+			if w.Has(7) {
+				at := w.Begin(4460)
+				for i := range m.pages {
+					step := m.pages[i].thaws
+					if i > 0 {
+						step -= m.pages[i-1].thaws
+					}
+					w.PutInt(int64(step))
+				}
+				w.End(at)
+			}
+		}
 		w.End(at)
 	}
 	if m.until != 0 {
@@ -1827,6 +1840,14 @@ func (m *diary) ReadWire(r *wire.Reader) {
 						wire.ReadInt(r, &rows[i].late)
 						if i > 0 {
 							rows[i].late += rows[i-1].late
+						}
+					}
+				case 4460:
+					rows := wire.Column(&m.pages, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].thaws)
+						if i > 0 {
+							rows[i].thaws += rows[i-1].thaws
 						}
 					}
 				default:
@@ -3309,6 +3330,11 @@ func (m *page) WriteWire(w *wire.Writer) {
 	if m.late != 0 {
 		w.Int(7, int64(m.late))
 	}
+	if w.Has(7) {
+		if m.thaws != 0 {
+			w.Int(4460, int64(m.thaws))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3329,6 +3355,8 @@ func (m *page) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.setpoint)
 		case 7:
 			wire.ReadInt(r, &m.late)
+		case 4460:
+			wire.ReadInt(r, &m.thaws)
 		default:
 			r.Skip()
 		}
@@ -3344,6 +3372,7 @@ func (m *page) ClearWire() {
 	wire.Zero(&m.telling)
 	wire.Zero(&m.setpoint)
 	wire.Zero(&m.late)
+	wire.Zero(&m.thaws)
 }
 
 // WriteWire is for package wire.

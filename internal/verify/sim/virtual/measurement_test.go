@@ -103,6 +103,18 @@ timeline:
 	}
 }
 
+func TestTheBaselineBehindCoarseSensorsHasTheStripsOfDefrosts(t *testing.T) {
+	if over := lastCutOfInverters(t, "backup_strip_kw: 7", `
+run: {start: d1 14:30, end: d1 19:10}
+weather: {outdoor_c_by_zone: {default: [{at: d1 15:00, c: -16}, {at: d1 19:00, c: -19}]}}
+devices: {temperature_step_c: 0.1}
+home_model: {heat_capacity_kwh_per_c: {uniform: [0.9, 2.5]}, mass: {kwh_per_c: {uniform: [3, 12]}, coupling_kw_per_c: {uniform: [1.4, 3.7]}}}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 120, ask_kw_per_home: 1}`); math.Abs(over) > 0.07 {
+		t.Error("that is over 0.07 out")
+	}
+}
+
 // Expected to fail: see journal/bugs/baseline_sinks_late_in_recovery.md.
 func TestACutAfterElevenHoursUnderPlansIsStillReportedLow(t *testing.T) {
 	if over := lastCutOfInverters(t, "", `
@@ -114,5 +126,23 @@ timeline:
 - {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
 - {at: d1 16:52, do: call_event, event: E2, start: d2 04:00, duration_min: 60, ask_kw_per_home: 0.8}`); over > -0.04 || over < -0.18 {
 		t.Error("it is known to be about 0.1 low")
+	}
+}
+
+// Expected to fail: see journal/bugs/batteries_in_sunshine_misreported.md.
+func TestBatteriesThatChargeFromTheSunAreStillUnderreportedAfterADullWeek(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, `
+seed: 10
+run: {start: d2 05:00, end: d2 10:10}
+home_mixes_pct: {street: {solar: 100}}
+home_types:
+  solar: {heat_pump_kw: 3.2, battery_kwh: 12, battery_kw: 5, battery_reserve_pct: 25, solar_kw: {uniform: [4, 10]}, battery_habit: evening, battery_start_pct: 50}
+weather: {sun_by_hour: {0: 0, 7.5: 0, 9.5: 0.2, 12: 0.4, 14.5: 0.3, 17: 0, 24: 0}}
+grid: {limit_x_nameplate: 1.5, feeders: [{name: oak, home_mix: street, transformers: [{count: 10, kva: 100, homes_each: 20}]}]}
+timeline:
+- {at: d2 07:50, do: call_event, event: E1, start: d2 08:00, duration_min: 120, ask_kw_per_home: 1}`), ledger)
+	if e := result.Events[0]; *e.Mean-*e.Reported < 0.2 || *e.Mean-*e.Reported > 0.8 {
+		t.Errorf("%.2f kW a home are reported for a true %.2f, and it is known to be about 0.5 low", *e.Reported, *e.Mean)
 	}
 }
