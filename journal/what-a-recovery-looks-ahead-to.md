@@ -20,6 +20,33 @@ The verdict counts the homes that will be *hurried*: a heater that is freed only
 
 The first row and the last also had the second rule below, which was then dropped. None changed what was admitted.
 
+Two more causes have entries of their own: [batteries that were freed for the sun](bugs/batteries_freed_for_the_sun_make_a_peak.md), and [homes behind hubs that were held for preheating](bugs/hubs_held_for_preheating.md).
+
+## Results
+
+These are the nights of [the earlier entry](only-the-room-that-is-needed.md), and count those that fail any of `feeder_rebound`, `added_overload`, `recovery` and `debt`. They were traced before, so they are not fresh. No whole set of 5,200 homes was played.
+
+| Nights | Code | Failed | Highest peak |
+|---|---|---|---|
+| 40 calm from 5000, of 1,040 homes | 37 with the table above and the batteries' mend; three with its first and last rows | 3: 5011, 5030 and 5037 | 107.2% |
+| The 12 rough from 6000 that have an outage, of 320 homes | Before the peak so far counted in full; half of them before cars counted | 7, all on `recovery` | 102.2% |
+
+## Tried and dropped
+
+| Tried | Result |
+|---|---|
+| Preheating stays under the peak by 15% of the rise to it | Night 9516 no longer passed 103% in preheating, but reached 105.5% later. Not worth a risk to promises with notice |
+| Preheating for a second cut keeps 2% under the peak, as for a first | Night 70: 104.9 → 104.0%, and 1% less was admitted |
+| The weather's audit stands still after an outage in a recovery | Its error changed sign: from -3 to +2 °C on 6005, and -3.6 to +1.5 on 6017. Recovery went from 561 to 516 minutes, and 439 to 419 |
+| Diaries outlast an outage of 90 minutes, and not 30 | The error was +4 °C on 6005, and +0.7 on 6017. Recovery took 494 and 418 minutes |
+
+## What binds now
+
+- **The no-event peak is misjudged.** The ceiling was over the true peak by 3% on 5030 and night 70, 6% on 5037 and 21035, and 9% on 9516. The first two came from the estimate of a peak that had passed under a cut. A recovery that needs all of its room then runs at the wrong level for hours, and meters cannot show that.
+- **Outages.** A cut is sized to use its room, and an outage takes both heat and time. The seven that failed lost power for 20 to 65 minutes. [The forecast adds to that](bugs/outage_in_recovery_keeps_homes_cold.md).
+- **Transformers of five homes.** 5011 overloaded 3 of 208, where two are allowed. On 21005 they have no room for five hours after the cut, and its homes are behind hubs.
+- **Sunshine is still held back twice** at midday: night 10 has no room on its transformers while it draws a tenth of their limits.
+
 ## Wrong guesses
 
 - **That no room should be kept where a higher peak is to come.** I did not try it, since night 51 failed in the same way with no such peak. What the three share is a deadline.
