@@ -20,6 +20,7 @@ The work was done on seeds 1 to 40. These are seeds 1001 to 1040, with ten dry r
 | after | 40 | | 38 | 37 |
 
 A series' asks all rise together, and it is judged by its total. With fifty dry runs, on seeds 3001 to 3012, they agreed in 45 of 48 cases, and 46 of 47 confirmations were taken.
+Later, on seeds 4001 to 4012, they agreed in 47 of 48. All 48 confirmations were taken and had their figures, and rising asks never got less in 36 of 36.
 
 | A series' first peak, of 38 | Gets nine tenths | Mean share |
 |---|---|---|

@@ -307,6 +307,23 @@ func TestSomePeaksThatAreCalledAgainStillGetLess(t *testing.T) {
 	}
 }
 
+// This is expected to fail: see journal/bugs/young_fleets_offer_dips.md.
+func TestAFleetsOfferStillDipsInItsFirstMinutes(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	atDesk(t, drawnFleet(t, 1021), func(d *desk) {
+		call := schema.Call{Start: d.in(780), DurationMin: 120, AskKWPerHome: 3}
+		var kW []float64
+		for range 6 {
+			kW = append(kW, d.preview(call).FirmKW)
+			d.wait(2 * time.Minute)
+		}
+		if t.Logf("it is offered %.0f kW", kW); slices.Min(kW) > 0.8*slices.Max(kW) {
+			t.Error("it holds steady: find another seed, or else close the bug")
+		}
+	})
+}
+
 func sum(kW []float64) (all float64) {
 	for _, each := range kW {
 		all += each
