@@ -70,6 +70,9 @@ func (t *Timed) change(timer protocol.Millis) Errand {
 		latest < t.memory.Writing.OpenUntil || t.withdrawn(plan.Hold) || t.view.tooDeep(plan.Hold) || plan.Hold.Until-protocol.EarlyRise <= now {
 		return Errand{}
 	}
+	if t.viewed && t.dismissed(timer).Until > t.memory.OverrideUntil {
+		return Errand{} // the view came before the time was known, and the next will note the override
+	}
 	return Errand{Kind: Write, Entry: Entry{Version: plan.Version, Hold: plan.Hold.Sets()}, By: plan.AdoptBy - protocol.WriteTime}
 }
 

@@ -208,7 +208,11 @@ func (u *utility) watch(ctx context.Context, stage live.Stage) {
 			u.Errorf("the bridge lived %d times, and was to be killed twice", lives)
 		}
 	}()
-	u.until(ctx, 17, 55)
+	for minute := 0; minute <= 55; minute += 5 {
+		if u.until(ctx, 17, minute); u.alarmed(ctx, "at_risk") {
+			u.Errorf("a restart is at risk %d minutes into the cut", minute)
+		}
+	}
 	u.cloud.Change(func(c *cloud.Conditions) { c.Down = true })
 	if u.until(ctx, 18, 40); !u.alarmed(ctx, "cloud_down") {
 		u.Error("no alarm names the cloud")

@@ -78,7 +78,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Plans that took over from pickups passed the limit for comfort](take_over_passes_limit.md)
 - [Three reports that were within their limits no longer are](three_reports_are_further_out.md)
 - [A timed limit that has run out starts again after a cut](timed_battery_limit_starts_again.md)
-- [Baseboards on timed holds in light houses can give a third of their promise](timed_light_houses_fall_short.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
 - [One wave of plans can book a new peak that only the next wave mends](waves_book_a_peak.md)
 - [Another transformer's meter, or its history, adds false headroom until it is named](wrong_meter_adds_headroom_until_named.md)
@@ -325,6 +324,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device's row with another home was counted as unchanged](device_row_with_other_home_ignored.md)
 - [A device that gave no time could ignore its plans](device_without_time_may_ignore_plans.md)
 - [Devices that took no plan were promised, and not named](devices_that_take_no_plan_are_promised.md)
+- [A hold that was dismissed while the bridge was down was written again](dismissed_hold_written_again.md)
 - [A device that disobeyed ignored a tighter floor](disobeying_device_ignores_tighter_floor.md)
 - [An opt-out for next month took a transformer out of a call](distant_opt_out_refuses_booking.md)
 - [Two ditto marks swallowed the rows between them](ditto_marks_swallow_medical_rows.md)
@@ -1201,7 +1201,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A time that is set back by mistake ends sessions](time_set_back_ends_sessions.md)
 - [A time that was set back gave past events to new accounts](time_set_back_redates_accounts.md)
 - [Setting the time zone, or upgrading, in summer time moved every learned load an hour early](time_zone_in_summer_time_shifts_forecast.md)
+- [Baseboards on timed holds in light houses can give a third of their promise](timed_light_houses_fall_short.md)
 - [A feeder's timed limit ended in a new peak](timed_limit_ends_in_new_peak.md)
+- [With no fault, timed holds raised `at_risk` on most transformers](timed_restarts_at_risk_with_no_fault.md)
 - [Two outputs had the wrong time zone](times_in_wrong_zone.md)
 - [A file whose title had dates in it was refused](titles_with_dates_refused.md)
 - [Today's overrides count against later days](todays_overrides_count_against_later_days.md)

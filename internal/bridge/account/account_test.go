@@ -266,3 +266,20 @@ func TestADoubtedThermostatAsksTheTimeUntilItIsAnsweredAndNeverPassesForHeard(t 
 		}
 	}
 }
+
+func TestNoHoldIsWrittenOverOneThatWasDismissedWhileTheBridgeWasDown(t *testing.T) {
+	for wait := range protocol.Millis(12) { // the plan, the time and the first look come in any order
+		r, h := withOneHold(t, 8)
+		b, longer := r.bridges[0], h.entries[0].Hold
+		longer.Until += 30
+		b.Account, b.deadUntil, b.cutOffUntil = nil, r.now.Add(minutes(5)), r.now.Add(minutes(5)+3*wait*protocol.Second)
+		h.entries, h.dismissed = nil, longer.Until
+		h.revision++
+		r.issue(0, longer)
+		r.run(minutes(15), func() {
+			if len(h.entries) > 0 {
+				t.Fatal(h)
+			}
+		})
+	}
+}

@@ -226,6 +226,11 @@ type historyFit struct {
 
 // fitHistory finds a house's loss, from the heat it used over all the hours, and its warming, from how its temperature followed the heater.
 func (d *device) fitHistory(p *past, power, indoor series) historyFit {
+	plant := d.plant
+	if d.scaledByMeters() || d.timed != nil && d.unit.stripsOnly && !d.abilities.Has(protocol.Varies) {
+		plant = d.nameplate
+		plant.Watts, power = thermal.RunTime, p.compressorHours(power, plant.Rated)
+	}
 	heat, lift := make([]float32, len(p.air)), make([]float32, len(p.air))
 	var heatSum, liftSum, hoursSeen float32
 	for i, a := range p.air {
@@ -236,14 +241,14 @@ func (d *device) fitHistory(p *past, power, indoor series) historyFit {
 		if indoor.known[i] {
 			inside = indoor.value[i]
 		}
-		heat[i], lift[i] = d.plant.Heat(power.value[i], a), max(inside-a.Balance, 0)
+		heat[i], lift[i] = plant.Heat(power.value[i], a), max(inside-a.Balance, 0)
 		heatSum, liftSum, hoursSeen = heatSum+heat[i], liftSum+lift[i], hoursSeen+1
 	}
 	const leastLift = 3 // degrees; milder days say nothing of heating
 	if liftSum <= leastLift*hoursSeen {
 		return historyFit{}
 	}
-	f := historyFit{past: p, plant: d.plant, power: power, indoor: indoor, heat: heat, lift: lift, heatSum: heatSum, liftSum: liftSum, hours: hoursSeen}
+	f := historyFit{past: p, plant: plant, power: power, indoor: indoor, heat: heat, lift: lift, heatSum: heatSum, liftSum: liftSum, hours: hoursSeen}
 	f.Loss = heatSum / liftSum
 	f.Warming, f.warmingError = fitWarming(f.Loss, heat, lift, power, indoor)
 	return f
@@ -251,7 +256,7 @@ func (d *device) fitHistory(p *past, power, indoor series) historyFit {
 
 // learnHistory gives a house those two pieces of evidence. drift is the degrees that it may have gained or lost over the hours.
 func (d *device) learnHistory(f historyFit, drift float32) {
-	if f.hours == 0 {
+	if f.hours == 0 || f.plant.Kind != d.plant.Kind {
 		return
 	}
 	scale := f.Warming

@@ -199,6 +199,11 @@ func (p *past) teachDevices(devices []device, now protocol.Minute) {
 	if t.gains != nil && !corrected && 3*held < taught {
 		return
 	}
+	t.replaceGains(l, gains, devices, now)
+}
+
+// replaceGains takes what each hour of a history has shown, in place of what any showed before.
+func (t *transformer) replaceGains(l *past, gains []survey, devices []device, now protocol.Minute) {
 	t.takeBackGains()
 	t.claimGains(devices, now)
 	for hour, seen := range gains {

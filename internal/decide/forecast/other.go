@@ -44,6 +44,8 @@ type transformer struct {
 	noEvent           float32 // what they would have drawn in the last minute
 	// overstated is what its heaters now report and do not draw, with no event.
 	overstated float32
+	// unseen is the variance of its timed thermostats' draw about their simulations.
+	unseen     float32
 	switches   switchLog
 	unreported unreported
 	switchers  switchers
@@ -197,9 +199,15 @@ func (t *transformer) departure(now protocol.Instant) (d departure) {
 	if !live {
 		d.lasting = max(d.lasting, 0)
 	}
+	if t.unseen > 0 {
+		ordinary = sqrt(ordinary*ordinary + 4*t.unseen)
+	}
 	d.surge = max(t.quick-d.lasting-ordinary, 0)
 	if d.passing = t.quick - d.lasting - d.surge; !live {
 		d.passing = max(d.passing, 0)
+	}
+	if t.unseen > 0 { // that much of it is the cycles of timed thermostats, which are over in minutes
+		d.passing *= noise / (noise + t.unseen)
 	}
 	d.surge += t.heeded
 	// A meter that reads a little low cannot be told from a quiet evening, so a lull earns only part of the reserve.

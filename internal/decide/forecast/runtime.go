@@ -12,14 +12,12 @@ import (
 const (
 	// usualDefrost is the share of a heat pump's run time in which strips temper a defrost. No thermostat counts that.
 	usualDefrost = 0.05
-	// Under frostsBelow degrees, defrosts cost usualFrost of a compressor's heat.
-	frostsBelow, usualFrost = 4, 0.07
-	// usualInverter is the heat that each watt gives in an inverter flat out, by RESNET's means, against that in a single-speed unit.
-	usualInverter = 0.92
 	// timedNoise leaves a lesson to show the house's loss. How it stores heat is for studyChange to show.
 	timedNoise = 0.1
 	// mostReadings bounds those that wait to be taken in, or to teach.
 	mostReadings = 6
+	// fewestChanges between readings show how a house stores heat.
+	fewestChanges = 6
 )
 
 // timed is what is kept of such a thermostat.
@@ -37,6 +35,11 @@ type timed struct {
 	loss     mean `wire:"8"`
 	mostLoss mean `wire:"9"`
 
+	// studied counts the changes that it has been learned from, up to fewestChanges.
+	studied int32 `wire:"10"`
+
+	// unread says that its history has yet to be read as one of run time.
+	unread bool `wire:"-"`
 	// running says that its heat was probably on at its last reading.
 	running bool `wire:"-"`
 	// before is what it did until that reading, if that was short enough to teach.
@@ -64,6 +67,9 @@ func (d *device) observeTimed(slot grid.Slot, now protocol.Instant, r *protocol.
 		d.abilities, d.unit = r.Abilities, unit{}
 		d.rerate()
 		d.transformer.section.prepared = false
+		if d.timed.unread = d.heard == 0 && d.plant.Watts == thermal.RunTime; d.timed.unread {
+			d.transformer.section.newRunTimes = true
+		}
 	}
 	if r.Fault.InCloud() { // only its bridge has been heard
 		d.takeNotes(r, slot, now, false)
@@ -166,18 +172,17 @@ func (d *device) learnFromReading(l lesson, duty float32, alone bool) {
 		}
 		return
 	}
-	share, thaw := d.usualLosses()
-	lift, short := l.indoor-z.now.Balance, share*d.plant.Output(z.now)-thaw/d.plant.Rated
+	lift, thaw := l.indoor-z.now.Balance, d.plant.Thawing(z.now)
 	// Its loop holds nothing back once the room is this far under the setpoint.
 	const flatOutUnder, keepsUpUnder, leastLift = 0.5, 0.2, 5
 	const lossMemory, boundMemory = 36, 6 // readings
 	switch {
 	case !alone || lift < leastLift:
 	case duty >= 1 && under > flatOutUnder:
-		t.loss.add((d.plant.Heat(l.watts, z.now)-short)/lift, lossMemory)
+		t.loss.add(d.plant.Heat(l.watts+thaw, z.now)/lift, lossMemory)
 		t.mostLoss = mean{}
 	case under < keepsUpUnder:
-		t.mostLoss.add((d.plant.Output(z.now)-short)/lift, boundMemory)
+		t.mostLoss.add(d.plant.Heat(d.plant.Rated+thaw, z.now)/lift, boundMemory)
 	}
 }
 
@@ -185,23 +190,22 @@ func (d *device) learnFromReading(l lesson, duty float32, alone bool) {
 // by itself the thermostat answers them, which makes the air seem heavier than it is.
 func (d *device) studyChange(was, is lesson) {
 	const noise = 0.03 // degrees: two roundings, and the household's appliances
-	if was.hours == 0 || !d.seesFinely() || !d.housed() {
+	if was.hours == 0 || !d.housed() {
+		return
+	}
+	if d.timed.studied = min(d.timed.studied+1, fewestChanges); !d.seesFinely() {
 		return
 	}
 	z := d.transformer.zone
 	warmer := is.indoor - was.indoor
-	heat := d.plant.Heat(is.watts, z.now) - d.plant.Heat(was.watts, z.now) - d.house.Loss*warmer
+	heat := d.plant.Heat(is.watts, z.now) - d.plant.Heat(was.watts, z.now)
+	if d.plant.Watts == thermal.RunTime {
+		const shown = 0.9 // the same houses seem to store a tenth more by their compressors than by their strips, whose heat is known
+		heat *= shown
+	}
+	heat -= d.house.Loss * warmer
 	gap := warmer - (was.indoor-d.wallTemperature())*is.hours/z.walls.hours()
 	d.evidence.Add(heat*is.hours, 0, gap*is.hours, is.rise-was.rise*is.hours/was.hours, noise)
-}
-
-// usualLosses returns the share of a single-speed unit's heat that one which varies does not give, and the mean watts of its defrosts.
-// The lessons of any other unit have its defrosts in them.
-func (d *device) usualLosses() (share, thaw float32) {
-	if d.transformer.zone.outdoorNow >= frostsBelow {
-		return 1 - usualInverter, 0
-	}
-	return 1 - usualInverter*(1-usualFrost), usualDefrost * d.plant.Strips
 }
 
 // nextLesson is sinceCheckpoint for such a thermostat.
@@ -255,7 +259,12 @@ func (s *section) modelVarying(z *zone) {
 		}
 		b, watts := d.build(), d.plant.Rated
 		if d.pumps() && d.relay() {
-			watts *= usualCompressor * (1 + s.runExcess)
+			if watts *= 1 + s.runExcess; d.plant.Watts != thermal.RunTime {
+				watts *= usualCompressor
+			}
+		}
+		if d.timed != nil {
+			b.Warming = d.timedWarming()
 		}
 		like.warming.add(b.Warming/watts, unlimited)
 		like.exchange.add(b.Exchange)
@@ -264,12 +273,14 @@ func (s *section) modelVarying(z *zone) {
 			like.rated.add(d.nameplate.Rated, unlimited)
 		}
 	})
+	// With no neighbour to go by, a house has light air and walls, as most do. The first is in watt-hours a degree.
+	const usualAir, usualExchange = 1000, 2.5
 	const borrowedError, shownError, sameSize = 0.2, 0.08, 1.15
 	// Houses that were all alike would all start again in one minute of a hold, and all need their strips in one hour of the night.
 	// So they are spread as their neighbours are.
 	for i, d := range varying {
 		t := d.timed
-		d.house = thermal.TypicalHouse(grid.HeatPump)
+		d.house = thermal.House{Warming: d.plant.Rated / usualAir, Loss: thermal.TypicalHouse(grid.HeatPump).Loss, Exchange: usualExchange}
 		if like.warming.count >= fewestHomes {
 			d.house.Warming, d.house.Exchange = like.warming.value*d.plant.Rated, like.exchange.at(lot(grid.Slot(i)))
 		}

@@ -32,6 +32,8 @@ type section struct {
 	roughness float32
 	// runExcess is the share by which timed heat pumps of one speed draw more than is usual.
 	runExcess float32
+	// newRunTimes says that some have histories to be read again.
+	newRunTimes bool
 	// prepared is false if the fits must be made again before they are used.
 	prepared bool
 	// sited is false if the transformers' homes and devices must be counted again.
@@ -171,6 +173,7 @@ func (s *section) prepareSites() {
 
 // sweep takes in the minute's reports and meter readings.
 func (s *section) sweep(now protocol.Instant, held Held) {
+	s.rereadRunTimes(now.Minute())
 	s.prepare(now)
 	elapsed := hours(min(max(now.Sub(s.sweptAt), protocol.Second), protocol.Hour))
 	if s.sweptAt == 0 {
@@ -246,7 +249,7 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		t.overstated += overstated
 		var power float32
 		if noEvent += d.shadowed; d.timed != nil { // its cycle is never known in time, so that is learned as the street's error
-			power = float32(d.Power)
+			power, draw.Unseen = float32(d.Power), draw.Unseen+d.unseenVariance()
 			draw.add(d, scale*power+overstated, scale*power+overstated, scale*power+overstated)
 			if !d.silent(now) {
 				s.watchOverride(d, plan)
@@ -285,6 +288,7 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		d.sweptAt, d.sweptEnergy = d.At, d.Drawn-d.Supplied
 	}
 	t.switches.endMinute(now.Minute() - 1)
+	t.unseen = draw.Unseen
 	t.meter.noteDraw(now.Minute()-1, draw, len(t.slots))
 	return noEvent, load
 }

@@ -82,18 +82,26 @@ func (p *Phases) run(c *thermal.Control, hours float32) (watts float32) {
 
 // timedControl returns the house and its thermostat, less the weather.
 func (d *device) timedControl() thermal.Control {
-	const usualLeast = 0.3 // of its nameplate
 	z, kW := d.transformer.zone, d.plant.Rated/1000
 	c := thermal.Control{
-		Body: thermal.Body{Warming: d.house.Warming / kW, Loss: d.house.Loss * kW, Exchange: d.house.Exchange, WallRate: 1 / z.walls.hours()},
+		Body: thermal.Body{Warming: d.timedWarming() / kW, Loss: d.house.Loss * kW, Exchange: d.house.Exchange, WallRate: 1 / z.walls.hours()},
 		Unit: thermal.Unit{Top: d.plant.Rated, Plate: d.plant.Rated, Strips: d.plant.Strips, Pumps: d.pumps()},
 		Band: max(z.deadband(), 2*d.timed.sinks), Sag: thermal.StripsSag,
 	}
 	if d.varies() {
-		c.Unit.Least = usualLeast * d.nameplate.Rated
-		c.Frost, c.Thaw = d.usualLosses()
+		c.Unit.Least, c.Thaw = thermal.UsualLeast*d.nameplate.Rated, d.plant.Thawing(z.now)
 	}
 	return c
+}
+
+// timedWarming returns its house's Warming. Hours of a history hide light air, and can make it seem to store a hundred times as much.
+// So until its readings have shown that, it is taken to store little.
+func (d *device) timedWarming() float32 {
+	const lightAir = 1500 // watt-hours a degree
+	if d.varies() || d.timed.studied >= fewestChanges || d.capacityError < 2*wellKnown || d.plant.Kind == grid.Furnace {
+		return d.house.Warming
+	}
+	return max(d.house.Warming, d.plant.Rated/lightAir)
 }
 
 // lot returns a number from 0 to 1. Steps of the golden ratio spread successive ones as evenly as can be.
@@ -124,7 +132,12 @@ func (d *device) sweepTimed(slot grid.Slot, now protocol.Instant, elapsed float3
 		d.At = now.Minute().Start()
 	}
 	d.followTwin()
-	d.followSetpoint(now, elapsed, plan)
+	// Its bridge reports before the first reading, and the setpoint that was guessed until then is none that its resident has changed.
+	if first := d.timed.readAt == 0; !first || len(d.timed.arrived) > 0 {
+		if d.followSetpoint(now, elapsed, plan); first {
+			s.at = 0
+		}
+	}
 	d.transformer.section.scheduled = d.transformer.section.scheduled || d.habit != nil
 	if d.raised() {
 		d.disturbed = now
@@ -147,6 +160,16 @@ func (d *device) sweepTimed(slot grid.Slot, now protocol.Instant, elapsed float3
 	return last.alone
 }
 
+// unseenVariance returns that of its true watts about the simulated ones. A meter that moves by this much is not at fault.
+func (d *device) unseenVariance() float32 {
+	running := min(d.normal, d.plant.Rated)
+	variance := usualDefrost * d.plant.Strips * d.plant.Strips * running / d.plant.Rated
+	if d.varies() {
+		return variance + d.normalError*d.normalError*d.normal*d.normal
+	}
+	return variance + running*(d.plant.Rated-running)
+}
+
 // ahead is how a zone's balance temperature will change over the airLag after a minute.
 type ahead struct {
 	of     protocol.Minute
@@ -163,7 +186,7 @@ func (z *zone) changeAhead(m protocol.Minute) float32 {
 // simulate takes both houses on to a minute.
 func (d *device) simulate(slot grid.Slot, now protocol.Minute, plan *protocol.Plan) {
 	s, c, a := &d.timed.simulated, d.timedControl(), d.transformer.zone.now
-	c.Balance, c.COP, c.Setpoint = a.Balance+d.transformer.zone.changeAhead(now), a.COP, d.noEventSetpoint()
+	c.Balance, c.COP, c.Setpoint = a.Balance+d.transformer.zone.changeAhead(now), d.plant.Output(a), d.noEventSetpoint()
 	// Phases that feel the same weather draw together, and a model that is still being learned moves them.
 	const spreadEvery = 120
 	if s.at == 0 || now-s.at > echoMinutes {
@@ -213,6 +236,7 @@ type Setback struct {
 	Falls float32
 
 	control thermal.Control
+	plant   thermal.Plant
 	scale   float32
 	climate *climate
 }
@@ -222,7 +246,7 @@ func (d *device) setback(climate *climate) *Setback {
 	if d.timed == nil || d.timed.simulated.at == 0 {
 		return nil
 	}
-	s := &Setback{Held: d.timed.simulated.held, Alone: d.timed.simulated.alone, control: d.timedControl(), scale: d.scale(), climate: climate}
+	s := &Setback{Held: d.timed.simulated.held, Alone: d.timed.simulated.alone, control: d.timedControl(), plant: d.plant, scale: d.scale(), climate: climate}
 	s.control.Setpoint, s.Falls = celsius(d.setpoint), s.control.Band/2
 	return s
 }
@@ -230,7 +254,7 @@ func (d *device) setback(climate *climate) *Setback {
 // Run takes a house through some minutes from m, with its setpoint lowered by an offset, and returns its mean draw in kW.
 func (s *Setback) Run(p *Phases, m, minutes protocol.Minute, offset protocol.CentiC) float32 {
 	c, a := s.control, s.climate.at(m+airLag)
-	c.Balance, c.COP, c.Setpoint = a.Balance, a.COP, c.Setpoint-celsius(offset)
+	c.Balance, c.COP, c.Setpoint = a.Balance, s.plant.Output(a), c.Setpoint-celsius(offset)
 	return s.scale * p.run(&c, float32(minutes)/60) / 1000
 }
 

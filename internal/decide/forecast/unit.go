@@ -136,7 +136,9 @@ func (d *device) learnedPlant() thermal.Plant {
 	case u.stripsOnly:
 		return thermal.Plant{Kind: grid.Resistance, Rated: p.Strips}
 	case d.timed != nil && d.abilities.Has(protocol.Varies) && p.Kind == grid.HeatPump:
-		p.Rated, p.Bend = topShare*p.Rated, thermal.UsualBend
+		p.Rated, p.Bend, p.Thaw, p.Watts = topShare*p.Rated, thermal.UsualBend, usualDefrost*p.Strips, thermal.Supposed
+	case d.timed != nil && p.Kind == grid.HeatPump:
+		p.Watts = thermal.RunTime
 	case u.running.count < fewestMinutes:
 	case d.modulates() && u.flatOut:
 		p.Rated = u.most
@@ -169,7 +171,7 @@ func (d *device) bend() float32 {
 // rerate puts the house's model in terms of the equipment as it now runs.
 func (d *device) rerate() {
 	p, was := d.learnedPlant(), d.plant
-	if p.Kind == was.Kind && p.Bend == was.Bend && max(p.Rated-was.Rated, was.Rated-p.Rated) < rerateAt*was.Rated {
+	if p.Kind == was.Kind && p.Bend == was.Bend && p.Watts == was.Watts && max(p.Rated-was.Rated, was.Rated-p.Rated) < rerateAt*was.Rated {
 		return
 	}
 	if p.Kind != was.Kind && d.changeStage(p.Kind) {
@@ -181,14 +183,17 @@ func (d *device) rerate() {
 		usual := u.heat / u.hours * d.transformer.zone.now.PerCOP // share of full power
 		ratio *= p.PartGain(usual*ratio) / was.PartGain(usual)
 	}
-	if p.Kind == was.Kind {
+	if a := d.transformer.zone.now; p.Kind == was.Kind && p.Watts != was.Watts && a.COP > 0 {
+		ratio *= p.Output(a) / was.Output(a)
+	} else if p.Kind == was.Kind && p.Watts == thermal.Measured {
 		p.Thaw = min(was.Thaw, p.Strips)
 	}
 	d.plant, d.foreseen = p, nil
 	d.evidence.Rescale(float64(ratio))
 	d.upkeep.heat *= ratio
 	d.house.Warming, d.house.Loss = d.house.Warming/ratio, d.house.Loss*ratio
-	if p.Kind != was.Kind {
+	// Hours of strips alone cannot tell the house from that day's sun, so a week of run time is kept.
+	if p.Kind != was.Kind && was.Watts != thermal.RunTime {
 		// The compressor's efficiency was only a typical one, and a history does not say which stage its hours were.
 		d.evidence, d.lesson, d.upkeep = thermal.Evidence{}, checkpoint{}, upkeep{used: d.upkeep.used}
 	}

@@ -58,7 +58,11 @@ func (t *transformer) estimateUnrecorded() {
 			continue
 		}
 		rated.add(d.nameplate.Rated, unlimited)
-		doubt.add(d.normalError, unlimited)
+		if d.varies() { // the error that is taken off its past is put back in its forecast, since nothing will ever measure it
+			doubt.add(commonError, unlimited)
+		} else {
+			doubt.add(d.normalError, unlimited)
+		}
 		if !d.modulates() && !d.house.Heavy() {
 			curve.switching++
 		}

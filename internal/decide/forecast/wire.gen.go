@@ -5253,6 +5253,9 @@ func (m *timed) WriteWire(w *wire.Writer) {
 		m.mostLoss.WriteWire(w)
 		w.Leave(9, at)
 	}
+	if m.studied != 0 {
+		w.Int(10, int64(m.studied))
+	}
 }
 
 // ReadWire is for package wire.
@@ -5281,6 +5284,8 @@ func (m *timed) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.mostLoss.ReadWire(r)
 			r.Leave(end)
+		case 10:
+			wire.ReadInt(r, &m.studied)
 		default:
 			r.Skip()
 		}
@@ -5297,6 +5302,7 @@ func (m *timed) ClearWire() {
 	wire.Zero(&m.sinks)
 	m.loss.ClearWire()
 	m.mostLoss.ClearWire()
+	wire.Zero(&m.studied)
 }
 
 // WriteWire is for package wire.

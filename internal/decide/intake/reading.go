@@ -31,6 +31,8 @@ type Draw struct {
 	Swapped float32
 	// Protected is the share of the devices that have lately taken turns to keep the load level.
 	Protected float32
+	// Unseen is the variance of what timed thermostats draw. Their part of Likely is only simulated.
+	Unseen float32
 }
 
 // Blend moves a mean draw toward another, by a share of the way.
@@ -39,6 +41,7 @@ func (d *Draw) Blend(to *Draw, share float32) {
 	*d = Draw{
 		move(d.Least, to.Least), move(d.Likely, to.Likely), move(d.Most, to.Most),
 		move(d.Heaters, to.Heaters), move(d.Batteries, to.Batteries), move(d.Heard, to.Heard), move(d.Swapped, to.Swapped), move(d.Protected, to.Protected),
+		move(d.Unseen, to.Unseen),
 	}
 }
 
@@ -66,7 +69,7 @@ func (r *Reading) Covered() bool { return r.Load == 0 && r.Devices.Likely < 0 }
 // surprise returns the watts by which a reading is outside what the devices and the past allow for, and their spread.
 func (r *Reading) surprise() (watts, spread float32) {
 	const deviceError = 0.04 // of their draw, from late reports and rough counters
-	spread = max(sqrt(r.Spread*r.Spread+deviceError*deviceError*r.Devices.Likely*r.Devices.Likely), r.Rating/50)
+	spread = max(sqrt(r.Spread*r.Spread+r.Devices.Unseen+deviceError*deviceError*r.Devices.Likely*r.Devices.Likely), r.Rating/50)
 	// Silent devices are seldom all on or all off, unless most are silent.
 	d, reach := r.Devices, min(2*(1-r.Devices.Heard), 1)
 	least, most := r.Load-d.Likely-reach*(d.Most-d.Likely), r.Load-d.Likely+reach*(d.Likely-d.Least)

@@ -34,6 +34,8 @@ type site struct {
 	members []member
 	// timed has its thermostats that take timed holds, which are no units.
 	timed []timedMember
+	// outlook is its forecast.
+	outlook *forecast.Transformer
 	// unitOf has, for each account with a unit, its place among them.
 	unitOf []int
 	// unkept is the kW by which protection has lately let its load stand above its limit.
@@ -57,7 +59,9 @@ func (r *round) load(s *site, position int) bool {
 	s.Following = allocate.Outcome{Load: r.Series(), CatchUp: r.Series()}
 	s.Ideal = allocate.Outcome{Load: r.Series(), CatchUp: r.Series()}
 	r.loadUnits(s, outlook)
-	s.Close(&r.Frame, s.reserveForCycles(outlook), r.overriding, r.First, r.section.Len(), func(m protocol.Minute) protocol.Watts { return r.problem.limitOn(position, m) })
+	s.Timed = s.mostlyTimed()
+	s.outlook = s.reserveForCycles(outlook)
+	s.Close(&r.Frame, s.outlook, r.overriding, r.First, r.section.Len(), func(m protocol.Minute) protocol.Watts { return r.problem.limitOn(position, m) })
 	r.makeRoomForTimed(s)
 	r.obeyProtection(s)
 	r.keepSlack(s)
@@ -100,6 +104,9 @@ func (r *round) loadUnits(s *site, outlook *forecast.Transformer) {
 					continue
 				}
 				r.addUnit(s, index, d, measure.Clamp((float32(home.Burden)-meanBurden)/fullBurden, -1, 1), describe)
+				if supplies && len(s.timed) > 0 {
+					r.showToBattery(s, home, s.Units[len(s.Units)-1].Supply)
+				}
 			}
 		}
 	}
@@ -291,5 +298,6 @@ func (r *round) book(s *site, wishes []compile.Wish) (proposal Proposal, left []
 	if len(wishes) > 0 {
 		booking.Grants, left = compile.NextWave(&r.draft, s.view.Ledger, &booking, wishes, r.now.Minute())
 	}
+	r.yieldToRestarts(s, &booking)
 	return Proposal{Transformer: s.position, Purpose: s.view.purpose(), Booking: booking}, left
 }

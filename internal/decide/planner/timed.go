@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/holds"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/risk"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
@@ -25,8 +26,8 @@ const (
 	// holdsRetake is how long after a hold is taken back another may be planned: its answer must come, and then a whole round.
 	holdsRetake protocol.Minute = 15
 	// holdsSure is the share of what is simulated of holds that is promised. See journal/timed-holds.md.
-	holdsSure = 0.88
-	// rankPerKW is how much later a thermostat that cycles is started, among ranks from 0 to 1, for each kW of its heater.
+	holdsSure = 0.91
+	// rankPerKW is how much later a thermostat that cycles is started, among ranks from 0 to 1, for each kW of its heater. All go after those that modulate.
 	rankPerKW = 0.08
 	// holdsFavour is how much more of an ask holds are given than their share of the load. It must be enough for the rest to give the remainder.
 	holdsFavour = 1.25
@@ -125,6 +126,8 @@ type heldRound struct {
 	of []*site
 	// share is their part of what the section's heaters and appliances draw.
 	share float32
+	// steady is the share of a promise that is left to so few, whose cycles may happen to come together.
+	steady float32
 }
 
 // openRound describes the thermostats for an order, which may be nil.
@@ -132,22 +135,26 @@ func (h *holdings) openRound(r *round, order *Order, books bool) *heldRound {
 	r.addAll()
 	r.simulate(allocate.AsPlanned)
 	x := &heldRound{round: r, Section: holds.Section{Now: r.now.Minute()}}
-	var timed, all float32
+	var timed, all, variance float32
 	for i := range r.sites {
 		s := &r.sites[i]
 		own, others := s.timedDraw()
 		if timed, all = timed+own, all+own+others; len(s.timed) == 0 {
 			continue
 		}
+		variance += s.timedVariance()
 		site := &holds.Site{Ledger: s.view.Ledger, Draft: new(ledger.Draft), Effect: h.effects[s.position]}
 		site.Draft.Open(h.withoutTakenBack(s.view.Ledger), s.Headroom, s.normal(), x.Now, x.Now+ledger.Reach)
 		site.Room = x.siteRoom(s, site.Draft, max(own/max(own+others, 1e-3), 0.5))
+		site.Spare = x.siteSpare(s, site.Effect)
 		for j := range s.timed {
 			site.Thermostats = append(site.Thermostats, h.describe(x, s, &s.timed[j], site.Draft, order, books))
 		}
 		x.Sites, x.of = append(x.Sites, site), append(x.of, s)
 	}
-	x.share = timed / max(all, 1e-3)
+	// Holds give about a third of their homes' draw, and holdsSure has room for so much chance.
+	const given, allowed, least = 0.35, 0.05, 0.6
+	x.share, x.steady = timed/max(all, 1e-3), measure.Clamp(1+allowed-risk.Quantile*measure.Sqrt(variance)/max(given*timed, 1e-3), least, 1)
 	return x
 }
 
@@ -194,6 +201,17 @@ func (x *heldRound) siteRoom(s *site, draft *ledger.Draft, share float32) func(p
 	}
 }
 
+// siteSpare returns what holds may add to the mean load of a site, or nil if its ledger alone bounds them.
+func (x *heldRound) siteSpare(s *site, effect *holds.Series) func(protocol.Minute) float32 {
+	if !s.Timed {
+		return nil
+	}
+	return func(m protocol.Minute) float32 {
+		k := x.stepAt(m)
+		return max(0, s.TimedBound[k]-s.Baseline[k]+effect.Mean(x.Steps[k].From, x.Steps[k].Until)) - effect.At(m)
+	}
+}
+
 // feederRoom returns the holds' share of the room under the ceiling, less what they take already. Beside says that the others' present plans must fit too.
 func (x *heldRound) feederRoom(beside bool) func(protocol.Minute) float32 {
 	load := x.Load()
@@ -203,9 +221,10 @@ func (x *heldRound) feederRoom(beside bool) func(protocol.Minute) float32 {
 		for _, site := range x.Sites {
 			stepped, effect = stepped+site.Effect.Mean(x.Steps[k].From, x.Steps[k].Until), effect+site.Effect.At(m)
 		}
-		room := x.share * (x.Recovery[k] - x.Feeder.Baseline[k] + stepped)
+		ceiling := x.Recovery[k] + x.Feeder.Tail(&x.Frame, k, x.Recovery[k])
+		room := x.share * (ceiling - x.Feeder.Baseline[k] + stepped)
 		if beside {
-			room = min(room, x.Recovery[k]-load[k]+stepped)
+			room = min(room, ceiling-load[k]+stepped)
 		}
 		return room - effect
 	}
@@ -256,9 +275,14 @@ func (h *holdings) describe(x *heldRound, s *site, m *timedMember, draft *ledger
 	default:
 		t.Offset = m.offset(account)
 	}
+	if m.spent != nil {
+		if t.NotBefore = m.spent.From; cut.Until > m.spent.Until {
+			t.Offset = 0
+		}
+	}
 	t.Rank = own.lot(account.Slot) + float32(m.home.Burden)/fullBurden/2 + m.store.Reluctance/2
 	if !m.house.Modulates() { // many start together as a cut does, and large heaters would go on to cycle in step
-		t.Rank += m.store.Full * rankPerKW
+		t.Rank += 1 + m.store.Full*rankPerKW
 	}
 	return t
 }
@@ -337,7 +361,7 @@ func (h *holdings) start(p Problem, order *Order, books, last bool) {
 	cut := holds.Cut{
 		Start: max(order.Start, order.Earlier.End()), End: order.End, Want: part.share * measure.KW(asked),
 		Sure: func(m protocol.Minute) float32 {
-			return holdsSure * r.Sure(r.stepAt(m)) * max(1-rate*measure.Hours(m-from), 0.5)
+			return sureAfter(m-order.Start) * x.steady * r.Sure(r.stepAt(m)) * max(1-rate*measure.Hours(m-from), 0.5)
 		},
 	}
 	cut.Has = func(m protocol.Minute) float32 { return h.spare(order, m, cut.Sure(m)) }
@@ -354,6 +378,12 @@ func (h *holdings) start(p Problem, order *Order, books, last bool) {
 		x.explain(&part)
 	}
 	h.parts = append(h.parts, part)
+}
+
+// sureAfter returns the share of what is simulated that is promised some minutes into a cut. At first the heaters only stop, which rests on no walls.
+func sureAfter(minutes protocol.Minute) float32 {
+	const atFirst, fades = 0.96, 40
+	return holdsSure + (atFirst-holdsSure)*measure.Clamp(1-float32(minutes)/fades, 0, 1)
 }
 
 // spare returns the simulated kW that holds give in an order's scope in minute m, less what they give to the orders that came before it.

@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/holds"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -22,6 +23,8 @@ type timedMember struct {
 	// plan is the one that it is expected to follow, if any, and normal its mean draw with no event.
 	plan   *protocol.Plan
 	normal protocol.Watts
+	// spent is the part of the first cut in which its home's battery will be empty, if it has one.
+	spent *commitment.Span
 }
 
 func (d *Device) timed() bool {
@@ -30,21 +33,23 @@ func (d *Device) timed() bool {
 
 // addTimed takes a device as such a thermostat if it is one, and returns nil. Otherwise it returns what describes it as a unit.
 //
-// A battery makes up for whatever its home draws, so a hold beside one would show nothing at the meter. That thermostat is a unit which is never held.
+// A battery makes up for whatever its home draws, so a hold beside one would show nothing at the meter until that is spent.
+// Beside any other, the thermostat is a unit which is never held.
 func (r *round) addTimed(s *site, outlook *forecast.Transformer, home *Home, d *Device, describe func(resource.Reading) resource.Store) func(resource.Reading) resource.Store {
 	account := &s.view.Ledger.Accounts[d.Account]
 	hasHold := slices.ContainsFunc(account.Plans, func(p *protocol.Plan) bool { return p.Hold.Any() })
 	if !d.timed() && !hasHold {
 		return describe
 	}
-	if !hasHold && slices.ContainsFunc(home.Devices, func(other Device) bool { return other.Nameplate.Kind.Supplies() }) {
+	spent := r.spentBattery(s, outlook, home)
+	if !hasHold && spent != nil && spent.Until <= spent.From {
 		return func(reading resource.Reading) resource.Store {
 			store := describe(reading)
 			store.Unfit = resource.NoMargin
 			return store
 		}
 	}
-	m := timedMember{home: home, device: d, store: describe(resource.Reading{}), plan: r.expected(d, account)}
+	m := timedMember{home: home, device: d, store: describe(resource.Reading{}), plan: r.expected(d, account), spent: spent}
 	if model := find(outlook.Heaters, 0, func(h *forecast.Heater) bool { return h.Slot == account.Slot }); model != nil {
 		m.house = model.Setback
 	}
@@ -58,20 +63,69 @@ func (r *round) addTimed(s *site, outlook *forecast.Transformer, home *Home, d *
 	return nil
 }
 
-// reserveForCycles returns a forecast whose error covers the cycles and defrosts of a site's timed thermostats, since no plan of theirs has a say in those.
-func (s *site) reserveForCycles(outlook *forecast.Transformer) *forecast.Transformer {
-	if len(s.timed) == 0 {
-		return outlook
+// spentBattery returns nil if a home has no battery, and else the last minutes of the first cut, if any, by which its owner's programme will have emptied it.
+func (r *round) spentBattery(s *site, outlook *forecast.Transformer, home *Home) *commitment.Span {
+	// Its home may draw less than is forecast, and so leave it that share of the time more.
+	const slack, leastSlack, little = 4, 10, 300 // minutes, and watt-hours
+	var batteries []*ledger.Account
+	for i := range home.Devices {
+		if d := &home.Devices[i]; d.Nameplate.Kind.Supplies() {
+			batteries = append(batteries, &s.view.Ledger.Accounts[d.Account])
+		}
 	}
-	// Overload goes by the quarter hour, in which about half of a cycle's variance evens out. A defrost's strips run for a quarter of one in four.
-	const ofCycles, ofDefrosts, usualError = 0.5, 0.01, 0.08
-	var variance float32
+	if len(batteries) == 0 {
+		return nil
+	}
+	now, never := r.now.Minute(), new(commitment.Span)
+	b := find(outlook.Batteries, 0, func(b *forecast.Battery) bool { return b.Slot == batteries[0].Slot })
+	if len(r.Cuts) == 0 || len(batteries) > 1 || batteries[0].End() > now || b == nil || b.Heard == 0 || b.Rests() {
+		return never
+	}
+	spent, left := commitment.Span{From: now, Until: r.Cuts[0].End}, float32(b.Stored-b.Reserve)
+	for m := now; m < spent.Until; m += holds.Slot {
+		charge, _ := b.Charge(m)
+		if left += float32(charge-b.Supply(m)) * measure.Hours(holds.Slot); b.Supply(m) > 0 || charge > 0 {
+			spent.From = m + holds.Slot + leastSlack + (m-now)/slack
+		}
+	}
+	if left > little+float32(b.Stored)/10 { // a tenth is lost on its way out
+		return never
+	}
+	return &spent
+}
+
+// showToBattery adds a home's timed thermostats to the load that its battery follows, for as long as they cannot be held.
+func (r *round) showToBattery(s *site, home *Home, supply *resource.Supply) {
+	for i := range s.timed {
+		for k, m := 0, &s.timed[i]; m.home == home && m.spent != nil && k < len(r.Steps); k++ {
+			if !m.spent.Has(r.Steps[k].Middle()) && (m.plan == nil || m.plan.Hold.At(r.Steps[k].Middle()) == 0) {
+				supply.HomeLoad[k] += m.store.Drain[k]
+			}
+		}
+	}
+}
+
+// Overload and promises go by the quarter hour, in which about half of a cycle's variance evens out. A defrost's strips run for a quarter of one in four.
+const ofCycles, ofDefrosts = 0.5, 0.01
+
+// timedVariance returns that of what a site's timed thermostats draw in a quarter hour.
+func (s *site) timedVariance() (variance float32) {
 	for i := range s.timed {
 		m := &s.timed[i]
 		if variance += ofDefrosts * m.store.Surge * m.store.Surge; m.house == nil || !m.house.Modulates() {
 			variance += ofCycles * m.store.Variance(measure.KW(m.normal))
 		}
 	}
+	return variance
+}
+
+// reserveForCycles returns a forecast whose error covers the cycles and defrosts of a site's timed thermostats, since no plan of theirs has a say in those.
+func (s *site) reserveForCycles(outlook *forecast.Transformer) *forecast.Transformer {
+	if len(s.timed) == 0 {
+		return outlook
+	}
+	const usualError = 0.08
+	variance := s.timedVariance()
 	wider := *outlook
 	for block, learned := range wider.Error {
 		// What has been learned by the minute has their whole cycles in it, as far as it has been learned since their history.
@@ -80,6 +134,15 @@ func (s *site) reserveForCycles(outlook *forecast.Transformer) *forecast.Transfo
 		wider.Error[block] = measure.Watts(measure.Sqrt(max(kW*kW-variance/ofCycles, least*least) + variance))
 	}
 	return &wider
+}
+
+// mostlyTimed reports whether timed thermostats draw two thirds of what could be held.
+func (s *site) mostlyTimed() bool {
+	if len(s.timed) == 0 {
+		return false
+	}
+	timed, others := s.timedDraw()
+	return timed > 2*others
 }
 
 // makeRoomForTimed moves a site's timed thermostats into its other load, once its room is known.
@@ -107,6 +170,38 @@ func (r *round) makeRoomForTimed(s *site) {
 		s.Other[k], s.Baseline[k] = s.Other[k]+usual+beyond, s.Baseline[k]+beyond
 		s.Available[k], s.Grantable[k], s.Calm[k] = s.Available[k]-taken, s.Grantable[k]-charged, s.Calm[k]-taken
 		s.Spare[k] -= taken - usual
+	}
+}
+
+// yieldToRestarts lets the ends of timed holds keep their room as the forecast wavers. They were booked into the last of it and cannot
+// be withdrawn, and the reserve is there for just such an error. A loss of over one standard deviation still puts them at risk.
+func (r *round) yieldToRestarts(s *site, b *ledger.Booking) {
+	if len(s.timed) == 0 {
+		return
+	}
+	room, now := &b.Headroom, r.now.Minute()
+	all := &r.draft
+	all.Open(s.view.Ledger, *room, b.Normal, now, min(room.Until(), s.view.Ledger.End()))
+	restarts := make([]protocol.Watts, len(all.Room))
+	var spans []ledger.Span
+	for i := range s.timed {
+		spans = all.AppendCharge(spans[:0], s.timed[i].device.Account)
+		for _, span := range spans {
+			for m := span.From; m < span.Until && span.Granted > 0; m++ {
+				restarts[m-now] += span.Granted
+			}
+		}
+	}
+	for i := range room.Reserve {
+		from := room.From + protocol.Minute(i)*ledger.Block
+		var short protocol.Watts
+		for m := max(from, now); m < min(from+ledger.Block, all.Until()); m++ {
+			if k := m - now; restarts[k] > 0 {
+				short = max(short, restarts[k]-all.Granted[k]-all.Room[k])
+			}
+		}
+		block := r.Outlook.Block(from)
+		room.Reserve[i] -= max(0, min(short, s.outlook.Error[block], room.Reserve[i]-s.outlook.Allowance[block]))
 	}
 }
 

@@ -14,6 +14,8 @@ type Plant struct {
 	// Thaw is the mean draw of strips in the defrosts of a compressor that runs flat out. Below the rating it cannot
 	// be told from the compressor's, so the house is learned as if it were, and it must count so above the rating too.
 	Thaw float32 `wire:"840,since5"`
+	// Watts is Measured, unless it is a heat pump whose thermostat takes timed holds.
+	Watts Watts `wire:"4300,since7"`
 }
 
 // Heats reports whether it is a heater.
@@ -24,7 +26,7 @@ func (p Plant) Most() float32 { return p.Rated + p.Strips }
 
 // Times returns the plant with its watts multiplied.
 func (p Plant) Times(scale float32) Plant {
-	return Plant{p.Kind, scale * p.Rated, scale * p.Strips, p.Bend, scale * p.Thaw}
+	return Plant{p.Kind, scale * p.Rated, scale * p.Strips, p.Bend, scale * p.Thaw, p.Watts}
 }
 
 // Least returns its lowest draw, which is negative if it can supply.
@@ -37,6 +39,9 @@ func (p Plant) Least() float32 {
 
 // Output returns the heat that an hour at rated power gives.
 func (p Plant) Output(a Air) float32 {
+	if p.Watts != Measured {
+		return p.timedOutput(a)
+	}
 	if p.Kind == grid.HeatPump {
 		return a.COP
 	}
@@ -45,6 +50,9 @@ func (p Plant) Output(a Air) float32 {
 
 // Heat returns the heat per hour at a mean draw. What exceeds the rating went to strips.
 func (p Plant) Heat(watts float32, a Air) float32 {
+	if p.Watts == Supposed && p.Thaw > 0 {
+		return p.supposedHeat(watts, a)
+	}
 	if p.Strips > 0 && watts > p.Rated {
 		thaw := min(watts-p.Rated, p.Thaw)
 		return p.Output(a) + (thaw*p.Output(a)+watts-p.Rated-thaw)/p.Rated
@@ -58,7 +66,9 @@ func (p Plant) PartGain(share float32) float32 { return 1 + p.Bend*max(1-share, 
 // Duty returns the share of the time that the main stage must run to hold a temperature. It may exceed 1.
 func (p *Plant) Duty(h House, indoor float32, a Air) float32 {
 	need := h.Loss * (indoor - a.Balance)
-	if p.Kind == grid.HeatPump {
+	if p.Watts != Measured {
+		need /= p.timedOutput(a)
+	} else if p.Kind == grid.HeatPump {
 		need *= a.PerCOP
 	}
 	return need
@@ -66,6 +76,9 @@ func (p *Plant) Duty(h House, indoor float32, a Air) float32 {
 
 // Normal returns the mean draw that holds a setpoint.
 func (p *Plant) Normal(h House, setpoint float32, a Air) float32 {
+	if p.Watts == Supposed {
+		return p.supposedNormal(h, setpoint, a)
+	}
 	duty := p.Duty(h, setpoint, a)
 	if duty <= 1 {
 		return p.atDuty(duty)
@@ -75,6 +88,9 @@ func (p *Plant) Normal(h House, setpoint float32, a Air) float32 {
 
 // Drawing returns the mean draw that gives some heat per hour. It is the inverse of Heat.
 func (p Plant) Drawing(heat float32, a Air) float32 {
+	if p.Watts == Supposed && p.Thaw > 0 {
+		return p.supposedDrawing(heat, a)
+	}
 	if duty := heat / p.Output(a); duty > 1 {
 		return p.beyond(duty, heat, a)
 	}

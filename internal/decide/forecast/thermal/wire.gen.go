@@ -381,6 +381,11 @@ func (m *Plant) WriteWire(w *wire.Writer) {
 			w.Float32(840, float32(m.Thaw))
 		}
 	}
+	if w.Has(7) {
+		if m.Watts != 0 {
+			w.Uint(4300, uint64(m.Watts))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -397,6 +402,8 @@ func (m *Plant) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.Bend)
 		case 840:
 			wire.ReadFloat32(r, &m.Thaw)
+		case 4300:
+			wire.ReadUint(r, &m.Watts)
 		default:
 			r.Skip()
 		}
@@ -410,6 +417,7 @@ func (m *Plant) ClearWire() {
 	wire.Zero(&m.Strips)
 	wire.Zero(&m.Bend)
 	wire.Zero(&m.Thaw)
+	wire.Zero(&m.Watts)
 }
 
 // WriteWire is for package wire.

@@ -40,6 +40,10 @@ type Transformer struct {
 	// Withheld is the room held back for sunshine, or while its meter or its weather is doubted.
 	Withheld []float32
 
+	// Timed says that most of what could be held is on timed holds. TimedBound is then by step.
+	Timed      bool
+	TimedBound []float32
+
 	margins []float32
 	// unproven is the part of Baseline that excuses no load, since it may never have come. Nil is none.
 	unproven []float32
@@ -101,8 +105,12 @@ func (t *Transformer) Close(f *Frame, outlook *forecast.Transformer, overriding 
 		if limit := lower(f.Steps[k].Middle()); limit != protocol.Free {
 			barred = max(0, t.Limit-measure.KW(limit))
 		}
+		var timed float32
+		if t.Timed {
+			timed = max(peaks[k]-peakSigmas*t.swingIn(k), 1)
+		}
 		return risk.Load{
-			Limit: t.Limit, UsualPeak: peaks[k], Normal: t.Baseline[k] - t.Other[k],
+			Limit: t.Limit, UsualPeak: peaks[k], Timed: timed, Normal: t.Baseline[k] - t.Other[k],
 			Other: measure.KW(outlook.Other[block]), Error: measure.KW(outlook.Error[block]), Withheld: measure.KW(outlook.Allowance[block]) + barred,
 			Hidden: measure.KW(outlook.Hidden[block]), Behind: f.Behind && !f.Steps[k].Ahead(),
 		}
@@ -128,7 +136,9 @@ func (t *Transformer) Close(f *Frame, outlook *forecast.Transformer, overriding 
 	for k := range f.Steps {
 		l := load(k, f.block(f.Steps[k].Middle()))
 		l.Other, t.Withheld[k] = t.Other[k], l.Withheld
-		t.Surges[k] = l.Surges()
+		if t.Surges[k] = l.Surges(); t.Timed {
+			t.TimedBound = append(t.TimedBound[:k], l.TimedBound())
+		}
 		t.setRoom(f, k, l)
 		t.setRelief(&f.Steps[k], k, l)
 	}

@@ -32,6 +32,8 @@ type Thermostat struct {
 	// Leeway says how long after SentAt it could have a new hold, and how long after now a changed one.
 	Leeway protocol.Leeway
 	SentAt protocol.Minute
+	// NotBefore is the first minute in which a hold would show at its home's meter.
+	NotBefore protocol.Minute
 	// Offset is that of a new hold, or zero if it may have none. Those with a lower Rank are started first.
 	Offset protocol.CentiC
 	Rank   float32
@@ -51,6 +53,8 @@ type Site struct {
 	Draft *ledger.Draft
 	// Room is the kW that restarts and warming may add to its ledger.
 	Room func(protocol.Minute) float32
+	// Spare, unless it is nil, is the kW that new holds and moves may add to its simulated load.
+	Spare func(protocol.Minute) float32
 	// Effect is what its thermostats draw beyond no event. Holds that are made, moved or supposed are added to it.
 	Effect *Series
 
@@ -59,7 +63,7 @@ type Site struct {
 	// Full means that some hold was given up for lack of room here.
 	Full bool
 
-	room []float32 // by slot
+	room, spare []float32 // by slot
 }
 
 // Section is the transformers of a feeder that have such thermostats.
@@ -83,6 +87,9 @@ func (x *Section) open(cutEnd protocol.Minute) {
 	x.room = x.sample(x.Room, slots)
 	for _, s := range x.Sites {
 		s.room, x.thermostats = x.sample(s.Room, slots), x.thermostats+len(s.Thermostats)
+		if s.spare = nil; s.Spare != nil {
+			s.spare = x.sample(s.Spare, slots)
+		}
 	}
 }
 

@@ -80,15 +80,13 @@ func (x *Section) moveEnd(s *Site, t *Thermostat, risen []float32) bool {
 		is := r.riseAfter(k - start)
 		plan := r.plan(hold.From, x.minute(k), x.Now, is)
 		plan.CutEnd, plan.FloorBelow = cmp.Or(plan.CutEnd, x.Now), min(plan.FloorBelow, t.Plan.FloorBelow)
-		if r.account.FinishHold(plan, x.Now); risen[k] > pace*float32(x.thermostats) || !r.moveEnd(x.room, start, old, k, was, is) {
+		r.account.FinishHold(plan, x.Now)
+		m := move{r, start, old, k, was, is}
+		if risen[k] > pace*float32(x.thermostats) || !m.fits(x.room) || !m.fitsOnAverage(s.spare) || !s.grant(t, plan, x.Now) {
 			continue
 		}
-		if !s.grant(t, plan, x.Now) {
-			for j := min(old, k); j < len(x.room); j++ {
-				x.room[j] += cautious(r.at(j, start, k, is)) - cautious(r.at(j, start, old, was))
-			}
-			continue
-		}
+		m.take(x.room)
+		m.take(s.spare)
 		risen[k] += measure.KW(is.load - t.Normal)
 		for j := min(old, k); j < max(old, k)+tailSlots; j++ {
 			s.Effect.Add(x.minute(j), r.at(j, start, k, is)-r.at(j, start, old, was))

@@ -55,6 +55,12 @@ func (t *Thermostat) unnoticed() float32 {
 	return nearlyWarm - 1.2*t.House.Falls // its twin swings too
 }
 
+// shallow returns the deepest offset that does not leave its room cold.
+func (t *Thermostat) shallow() protocol.CentiC {
+	const grain = 10
+	return protocol.CentiC(100*t.unnoticed()+grain/2) / grain * grain
+}
+
 func newResponse(t *Thermostat, account *ledger.Account, offset protocol.CentiC, from, risesAt protocol.Minute, slots int) *response {
 	r := &response{thermostat: t, account: account, offset: offset, fall: make([]float32, max(slots, ages[len(ages)-1])), risesAt: risesAt}
 	held, alone := t.House.Held, t.House.Alone
@@ -124,7 +130,7 @@ func (r *response) at(k, start, end int, x *rise) float32 {
 		return 0
 	case k < end:
 		return r.fall[min(k-start, len(r.fall)-1)]
-	case k-end < len(x.extra):
+	case x != nil && k-end < len(x.extra):
 		return x.extra[k-end]
 	}
 	return 0

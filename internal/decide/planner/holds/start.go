@@ -39,30 +39,30 @@ const worthOverdue = 1
 
 // giveWay takes a candidate whose hold had no room to end in time. A few that give much may end later, and so may one that is too shallow to leave the room cold.
 func (s *starting) giveWay(c *candidate) {
-	const grain, least = 10, 20
+	const least = 20
 	t := c.thermostat
-	if c.response == c.deep && !c.overdue && s.overdue < int(allocate.MostCold*float32(s.thermostats)) && -c.fall[ages[1]] >= worthOverdue {
+	if !c.lingers && !c.overdue && s.overdue < int(allocate.MostCold*float32(s.thermostats)) && -c.fall[ages[1]] >= worthOverdue {
 		c.overdue, s.overdue = true, s.overdue+1
 		return
 	}
 	if c.overdue {
 		c.overdue, s.overdue = false, s.overdue-1
 	}
-	shallow := min(protocol.CentiC(100*t.unnoticed()+grain/2)/grain*grain, t.Offset)
-	if c.response != c.deep || shallow < least {
+	if c.lingers || t.shallow() < least {
 		c.dropped, c.site.Full = true, true
 		return
 	}
 	if c.shallow == nil {
-		c.shallow = s.respond(c.site, t, shallow)
-		c.shallow.lingers = true
+		c.shallow = s.respond(c.site, t, t.shallow())
 	}
 	c.response = c.shallow
 }
 
 func (s *starting) respond(site *Site, t *Thermostat, offset protocol.CentiC) *response {
 	slots := s.slotAfter(t.Terms.CutEnd+warmTime) - s.first
-	return newResponse(t, &site.Ledger.Accounts[t.Account], offset, s.minute(s.first), t.Terms.CutEnd+recoveryTime/2, slots)
+	r := newResponse(t, &site.Ledger.Accounts[t.Account], offset, s.minute(s.first), t.Terms.CutEnd+recoveryTime/2, slots)
+	r.lingers = offset <= t.shallow()
+	return r
 }
 
 const none = -1
@@ -98,7 +98,7 @@ func (x *Section) Start(cut Cut) (capacity float32) {
 			}
 			if t.Offset > 0 {
 				r := s.respond(site, t, t.Offset)
-				s.candidates = append(s.candidates, &candidate{response: r, deep: r, site: site, ready: x.slotAfter(t.SentAt + t.Leeway.Lead(1) - 1)})
+				s.candidates = append(s.candidates, &candidate{response: r, deep: r, site: site, ready: x.slotAfter(max(t.SentAt+t.Leeway.Lead(1)-1, t.NotBefore))})
 			}
 		}
 	}

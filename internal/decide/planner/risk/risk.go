@@ -107,10 +107,20 @@ type Load struct {
 	Hidden float32
 	// Behind means that homes will recover late. The margin against a miss then has a cost of its own, so it is smaller.
 	Behind bool
+	// Timed, unless it is zero, is the peak of its mean load with no event, where most of the load is on timed holds. The ledger charges those
+	// for far more than they draw, so it keeps less in reserve, and their simulated load is kept under TimedBound.
+	Timed float32
 }
 
 // Surges returns the room that should not be counted on, because other load comes in surges, as of cars. They take room and never give it.
 func (l *Load) Surges() float32 { return surgeSigmas * max(0, l.Error-usualError*max(0, l.Other)) }
+
+// TimedBound returns the most that a transformer's mean load should be while timed holds are made up for. Its thermostats' cycles
+// lift its peak with no event as much as they would any other, but a recovery lasts longer than that peak.
+func (l *Load) TimedBound() float32 {
+	const underLimit, underPeak, atLeast = 2.3, 0.1, 0.5 // standard deviations
+	return max(l.Limit-underLimit*l.Error, min(l.Timed-underPeak*l.Error, l.Limit-atLeast*l.Error)) - l.Withheld
+}
 
 // Room returns what enrolled devices may draw together, and the reserve to commit, if so large a share of homes is overriding.
 //
@@ -127,6 +137,9 @@ func (e *Exposure) Room(l Load, overriding float32) (available, reserve float32)
 	}
 	silent := measure.Sqrt(e.adrift.silentSquared) // a margin, and no expected load: nearly all have only lost their links
 	underPeak := min(max(l.Limit, l.UsualPeak)-rare*doubt-silent, l.Limit-Likely*doubt) - l.Other
+	if l.Timed > 0 {
+		underPeak = max(underPeak, min(max(l.Timed+Likely*doubt, l.Limit-Quantile*doubt)-silent, l.Limit-Likely*doubt)-l.Other)
+	}
 	asUsual := min(l.Normal+Quantile*e.Swing()-Rare*measure.Sqrt(variance), l.Limit-l.Other)
 	available = min(max(underPeak, asUsual), l.Limit-l.Other-l.Hidden) - expected - leastMargin*l.Limit
 	return available - l.Withheld, min(expected+silent+rare*l.Error, l.Limit-l.Other-available) + l.Withheld

@@ -160,8 +160,7 @@ func TestOptOutsEndTimedHoldsWithNoAddedOverload(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/timed_light_houses_fall_short.md.
-func TestTimedBaseboardsInLightHousesStillFallFarShort(t *testing.T) {
+func TestTimedBaseboardsInLightHousesKeepAPromiseMadeBeforeTheyAreLearned(t *testing.T) {
 	result := runTimed(t, allTimed+`
 seed: 7701
 run: {start: d1 15:00, end: d1 18:10}
@@ -171,8 +170,41 @@ home_types: {baseboard: {resistance_heat_kw: 6}}
 home_model: {heat_capacity_kwh_per_c: {uniform: [0.9, 1.7]}, mass: {kwh_per_c: 5, coupling_kw_per_c: 1}}
 timeline: [{at: d1 15:20, do: call_event, event: E1, start: d1 16:00, duration_min: 120, ask_kw_per_home: 20}]
 `)
-	e := result.Events[0]
-	if t.Log(e.Admitted, *e.Firm); *e.Firm >= 0.9*e.Admitted {
-		t.Error("it now passes: close the bug, and take it out of docs/known-issues.md")
+	if e := result.Events[0]; e.Admitted < 0.1 || *e.Firm < 0.9*e.Admitted {
+		t.Errorf("admitted %.2f, and gave %.2f kW a home", e.Admitted, *e.Firm)
 	}
+}
+
+func TestRealHomesOnTimedHoldsGiveNearlyHalfAKilowattInDeepColdToo(t *testing.T) {
+	for _, name := range []string{"real-homes-timed", "real-homes-cold-timed"} {
+		t.Run(name, func(t *testing.T) {
+			short.Skip(t)
+			t.Parallel()
+			_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte("extends: "+name+".yaml\nrun: {end: d1 20:05}\n"), "", scenario.Options{Scale: 0.2})), ledger)
+			if e := result.Events[0]; e.Admitted < 0.4 || *e.Mean < 0.48 || *e.Firm < 0.9*e.Admitted {
+				t.Errorf("admitted %.2f, and gave %.2f kW a home, or %.2f on average", e.Admitted, *e.Firm, *e.Mean)
+			}
+		})
+	}
+}
+
+func TestNoTimedRestartIsAtRiskUntilItsTransformerIsDerated(t *testing.T) {
+	short.Skip(t)
+	eachSeed(t, 2, func(t *testing.T, seed int64) {
+		var derated float64
+		street := strings.Replace(timedStreet, "7701", fmt.Sprint(7700+seed), 1)
+		watch(t, street+allTimed+"run: {start: d1 16:00, end: d1 21:20}\n"+timedCall+"- {at: d1 21:00, do: derate_transformers, scope: all, limit_pct_of_before: 60}\n",
+			func(minutes protocol.Minute, b *backend.Backend) {
+				for _, shown := range listed(t, b) {
+					if minutes >= 300 {
+						derated += shown.AtRiskKW
+					} else if shown.AtRiskKW > 0 {
+						t.Errorf("after %d minutes, %s has %.1f kW at risk", minutes, shown.ID, shown.AtRiskKW)
+					}
+				}
+			})
+		if derated == 0 {
+			t.Error("nothing was at risk after the derating")
+		}
+	})
 }
