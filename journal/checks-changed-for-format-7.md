@@ -174,6 +174,7 @@ Twenty new tests of fixes were run on 53d0816d, in the simulator, forecast, sett
 | Check | Change |
 |---|---|
 | `booked_peak` | Stricter. It no longer stops at two allowances, so a run whose record is over 1 can fail. The owner reports a peak again whenever it grows by a point |
+| The list of known failures | Stricter. A scenario whose record is zero must leave it, however great the guard's luck. `rooms` has left it |
 | Its blame, when orders change | Narrower. Bookings answer for what the changed plans add under the new ceiling. An extension that only lowered the ceiling used to be blamed on them. The alarm is raised as before |
 | Its bound, in the first 75 minutes of a recovery | Looser. It looks for the no-event peak until debts are judged, nine hours after the cut, as the documented ceiling does. It had looked eight. On night 21007 it said 109%, and with links then cut for good the judge found 101.6% |
 | Its model | It counts the heat that tanks take before a cut, and no longer starts long-freed thermostats together as a second cut ends. [Both were errors](no-peak-at-the-end.md) |

@@ -58,4 +58,13 @@ The planner saw 145% as that cut ended, and gave its coldest homes no turn for h
 | Spread what is owed over the room that is left, in one simulation | Much of what is owed cannot be repaid by more room on the feeder, as when heaters run flat out. It would spend margins for nothing, and on every night |
 | Simulate each wave as fitted, and hold back transformers | A plan for orders that have changed cannot be held back, and those are the waves that trip. Refusing [did worse](the-check-after-bookings.md#options) |
 
+## On other nights
+
+Eight of the nights 21000 to 21039 had tripped, and had no part in finding these changes. Five no longer did. The check had blamed one more, 21007, for a ceiling that rests on a peak nine hours after the cut, where it looked eight. It now looks as far, and that night's first trip is gone. Only its first two hours were played again.
+Other changes to the planner came in between, and the 32 nights that had not tripped were not played again, so this is no rate.
+
+The alarm was also watched on three real servers, with 280 of 320 homes released late in a cut. It came in the next minute and foresaw 140%, homes drew 134%, and it ended by itself two hours later.
+
+With every link lost for five hours, the check can be far out: on night 21007 it came to say 138%, and homes drew 101.6%. That raises the alarm, and blames no booking. It was not traced.
+
 What still trips it is [an open bug](bugs/waves_book_a_peak.md).

@@ -1,8 +1,13 @@
 # One wave of plans can book a new peak that only the next wave mends
 
-- **Status:** open
+- **Status:** open in part. Most trips were [peaks at the end of plans](../no-peak-at-the-end.md), which are mended
 - **Found by:** [the check after bookings](../the-check-after-bookings.md)
-- **How it shows:** Of two sets of drawn nights, 10 of 80 and 4 of 40 fail `booked_peak`, most at 105 to 115%. It lasts a wave or a round, and the peak would come only if links failed in that time. The worst seen was 147%, for one minute, as a second cut came within reach of plans. A fleet with solar batteries reads 180% for the next morning, which may be an error of the model.
-- **Cause:** A round works out whole plans, and the ledger takes them over several waves. A wave may have a cut and not yet the turns after it. A cancel's withdrawal keeps old plans' ends, which then fall together. Each wave is fitted to its transformer, and none to the feeder. Most cases were not traced.
-- **Fix:** None yet.
+- **How it shows:** Of the nights 21000 to 21039, eight failed `booked_peak`. Five of those now pass, one was the check's own error, and two still fail. The other 32 were not played again. It is mostly 105 to 108%, for a wave or a round. The peak is real: after a cancel on version 1 the check said 105.6%, and with links then cut homes drew 104.7%.
+- **Cause:** Three were traced.
+  1. **A wave lacks some of its turns.** It is fitted to its transformer, and what it lacks is owed when the plan ends. Each home may be a turn and a half short, and all are short together. That gives 106% in `untidy`, 105 to 107% after a cancel in preheating, and 117% on night 51, where every home is behind a hub and the waves never catch up.
+  2. **First plans** are not simulated again with haste, so that no call takes longer. They reach 106% on night 21034, and 108% for coarse inverters, until the next round.
+  3. **Homes that must run as a deep cut ends.** On night 21023 the ideal has 115% in the first quarter hour, the check later 134%, and with links up homes drew 108%. The mark at which a cold home outranks the ceiling tightens as the cut ends. Easing it over an hour took that ideal from 115% to 109 to 112%, so it is not the whole cause, and was not kept.
+
+  `two-peaks`, `cold-week` and nights 75 and 80 still trip, at 105 to 109%, and night 30 did at 106% with haste alone.
+- **Fix:** None for these. For the first, a plan that is short could end later, with turns that make up for it.
 - **Test:** Three tests in internal/verify/sim/virtual expect it, by `bookedPeakStill`. `TestGuardsHoldInEveryKindOfScenario` holds the named scenarios to their records

@@ -25,7 +25,7 @@ func TestRecordedFailuresAreTheDocumentedOnes(t *testing.T) {
 			switch used, listed := book[kindsTest+name][guard], slices.Contains(documented[guard], name); {
 			case used > 1 && !listed:
 				t.Errorf("%s is recorded as failing %s, at %g of its allowance: mend it, or list it in docs/performance.md", name, guard, used)
-			case used < 1-luckAllowed*luck && listed:
+			case used <= max(0, 1-luckAllowed*luck) && listed:
 				t.Errorf("%s now passes %s, beyond luck: take it out of docs/performance.md", name, guard)
 			}
 		}
