@@ -20,7 +20,7 @@ const (
 	// shortDeadline takes its place once the start is near, so that a dead shard cannot make the rest late.
 	shortDeadline = 5 * protocol.Second
 	startIsNear   = 4 * protocol.OneMinute
-	// workDeadline is how long one that is at work is waited for. Plans that were reserved as the round began can be adopted for at least half a minute more.
+	// workDeadline is how long one that is at work is waited for, once any plans are reserved. Those can be adopted for at least half a minute more.
 	workDeadline = 90 * protocol.Second
 	// soundingDeadline leaves the time to book before any other deadline. Sections that are not sounded by then may need a raise.
 	soundingDeadline = silenceDeadline / 2
@@ -37,6 +37,8 @@ type admission struct {
 	version shard.Version
 	// began is a timer reading, and decideAt the one from which a decision may be proposed again.
 	began, decideAt protocol.Millis
+	// emptyAt is the last one at which it had no reserved plans, which might lapse.
+	emptyAt protocol.Millis
 	// beganIn is the minute in which it began.
 	beganIn protocol.Minute
 	// sounding means that the shards are only being asked what they would offer, and sounded that they have been.
@@ -55,13 +57,18 @@ type bid struct {
 	workingAt protocol.Millis
 }
 
+func (b bid) hasOffered() bool {
+	reply := cmp.Or(b.reply, b.soFar)
+	return reply != nil && reply.Offer != nil && reply.Offer.Firm > 0
+}
+
 func (a *admission) isFor(e *control.Task) bool {
 	return a != nil && a.event == e.Order.Event && a.raises == e.Round.Raises
 }
 
 // begin starts a round. One that sheds have overtaken goes on, with the offers of the shards that they left alone.
 func (k *Coordinator) begin(e *control.Task) {
-	a := &admission{event: e.Order.Event, raises: e.Round.Raises, version: k.state.Version(), began: k.timer, beganIn: k.now.Minute(), bids: make([]bid, len(e.Shards))}
+	a := &admission{event: e.Order.Event, raises: e.Round.Raises, version: k.state.Version(), began: k.timer, emptyAt: k.timer, beganIn: k.now.Minute(), bids: make([]bid, len(e.Shards))}
 	k.admission = a
 	if e.Order.Shed != "" {
 		k.shedIn = append(k.shedIn, e.Shards...)
@@ -69,7 +76,7 @@ func (k *Coordinator) begin(e *control.Task) {
 	}
 	a.sounding = Sounds(e.Round)
 	if old := k.calling; old.isFor(e) {
-		a.began, a.beganIn, a.sounding, a.sounded = old.began, old.beganIn, old.sounding, old.sounded
+		a.began, a.emptyAt, a.beganIn, a.sounding, a.sounded = old.began, old.emptyAt, old.beganIn, old.sounding, old.sounded
 		for i, to := range e.Shards {
 			if a.bids[i].workingAt = k.timer; !slices.Contains(k.shedIn, to) {
 				a.bids[i].reply, a.bids[i].soFar = old.bids[i].reply, old.bids[i].soFar
@@ -106,8 +113,11 @@ func (k *Coordinator) admit() {
 			}
 		}
 	}
+	if a.sounding || !slices.ContainsFunc(a.bids, bid.hasOffered) {
+		a.emptyAt = k.timer
+	}
 	// Once the cut should have begun, each minute of waiting is one that all the other shards lose.
-	outOfTime := took >= workDeadline || took >= silenceDeadline && k.now.Minute() > max(e.Order.Start, a.beganIn+shard.Notice)
+	outOfTime := k.timer-a.emptyAt >= workDeadline || took >= silenceDeadline && k.now.Minute() > max(e.Order.Start, a.beganIn+shard.Notice)
 	outOfTime = outOfTime || a.sounding && took >= soundingDeadline
 	if k.timer < a.decideAt || awaited && !outOfTime {
 		return

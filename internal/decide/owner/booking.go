@@ -196,7 +196,7 @@ func (s *section) booked(book *shard.Book, result *shard.Result) {
 		}
 		return
 	}
-	s.urgent = true
+	s.urgent, s.ordered = true, true
 	if !errors.Is(result.Err, shard.ErrStale) {
 		s.failedAt = o.now
 	}

@@ -22,6 +22,14 @@ func (s *section) changing(askedAt protocol.Instant) bool {
 	})
 }
 
+// callWaits reports whether the section is at work on an offer, or owes one whose patience has run out.
+func (s *section) callWaits() bool {
+	o := s.owner
+	return s.called() || !s.barred() && slices.ContainsFunc(o.jobs, func(j *job) bool {
+		return j.reserves != nil && o.elapsed(j.askedAt, offerPatience) && s.offered(j.reserves) == nil && o.state.Covers(j.reserves.Reserve, s.index)
+	})
+}
+
 // decisionPatience outlasts the planning of any call.
 const decisionPatience = 100 * protocol.Second
 

@@ -23,16 +23,19 @@ func (o *Owner) Abandon(id uint64) {
 	}
 }
 
+func (o *Owner) previewRank(order *shard.Order) Rank {
+	if e := o.state.Event(order.Event); e != nil && order.End <= e.End {
+		return Trial
+	}
+	return Preview
+}
+
 // preview works out an offer with an errand for each section, and books nothing.
-func (o *Owner) preview(r *Request, sections []*section) *job {
+func (o *Owner) preview(r *Request, sections []*section, rank Rank) *job {
 	order := r.Preview
 	j := &job{id: r.ID, errands: make([]*Errand, len(sections))}
 	parts := make([]Reply, len(sections)) // added up in order, so that the sum does not depend on which is done first
-	e, askedAt, rank := o.state.Event(order.Event), o.now, Preview
-	if e != nil && order.End <= e.End {
-		rank = Trial
-	}
-	isCall := e == nil && order.Shed == ""
+	askedAt, isCall := o.now, o.state.Event(order.Event) == nil && order.Shed == ""
 	patient := r.Estimate == nil || !r.Estimate.Rough // in a large fleet, some section is nearly always waiting for a slow link
 	j.step = func() (bool, *Reply) {
 		done := true

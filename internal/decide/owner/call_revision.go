@@ -56,7 +56,7 @@ func (o *Owner) revised(r *Revised) func() (bool, *Reply) {
 				}
 			}
 		}
-		rehearsal = o.preview(&Request{Preview: new(e.Order)}, unfinished)
+		rehearsal = o.preview(&Request{Preview: new(e.Order)}, unfinished, Wave) // the change is made, and this only tells of it
 		return rehearse()
 	}
 }

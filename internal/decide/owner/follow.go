@@ -52,7 +52,8 @@ func (o *Owner) follow(result *shard.Result) {
 	case *shard.Stray:
 		for _, slot := range result.Devices {
 			o.touch(o.state.Devices[slot].Transformer)
-			o.sections[o.state.Transformers[o.state.Devices[slot].Transformer].Section].urgent = true
+			s := o.sections[o.state.Transformers[o.state.Devices[slot].Transformer].Section]
+			s.urgent, s.ordered = true, true
 		}
 		o.doubtExpectations()
 		o.views.Changed()
@@ -99,7 +100,7 @@ func (o *Owner) followFleet(result *shard.Result) {
 		o.transformers[t].changed()
 		// Both ends of a move are saved soon, so that a new owner finds the home's stays joined up.
 		section := o.sections[s.Transformers[t].Section]
-		section.urgent, section.totalledAt, section.plansEnd = true, 0, max(section.plansEnd, s.Transformers[t].Ledger.End())
+		section.urgent, section.ordered, section.totalledAt, section.plansEnd = true, true, 0, max(section.plansEnd, s.Transformers[t].Ledger.End())
 		o.lookAgain(t)
 		for i := range s.Transformers[t].Ledger.Accounts {
 			section.noteProtectingPlans(&s.Transformers[t].Ledger.Accounts[i])

@@ -17,8 +17,12 @@ type job struct {
 	// step does the next piece. It reports whether that was heavy work, and returns the reply once there is one.
 	step func() (worked bool, reply *Reply)
 	id   uint64
-	// reserves is its request, if that is a Reserve.
+	// reserves is its request, if that is a Reserve, and askedAt is when that came.
 	reserves *Request
+	askedAt  protocol.Instant
+	// revised is its question, if that is a Revised. repeats are the requests that have asked it since, and get the same reply.
+	revised *Revised
+	repeats []uint64
 	// errands are those of a preview, which end with it.
 	errands []*Errand
 }
@@ -59,11 +63,16 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 			o.reply(r.ID, Reply{}, errors.New("this owner has yet to hear of the revision"))
 			return
 		}
-		o.jobs = append(o.jobs, &job{step: o.revised(r.Revised), id: r.ID})
+		// The answer may take a rehearsal of every section. If each repeat began another, a slow shard would never catch up.
+		if i := slices.IndexFunc(o.jobs, func(j *job) bool { return j.revised != nil && *j.revised == *r.Revised }); i >= 0 {
+			o.jobs[i].repeats = append(o.jobs[i].repeats, r.ID)
+			return
+		}
+		o.jobs = append(o.jobs, &job{step: o.revised(r.Revised), id: r.ID, revised: r.Revised})
 	case r.Reserve != nil:
-		o.calledAt, o.jobs = now, append(o.jobs, &job{step: o.reserve(r), id: r.ID, reserves: r})
+		o.calledAt, o.jobs = now, append(o.jobs, &job{step: o.reserve(r), id: r.ID, reserves: r, askedAt: now})
 	case r.Preview != nil:
-		o.previews = append(o.previews, o.preview(r, o.covered(r.Preview)))
+		o.previews = append(o.previews, o.preview(r, o.covered(r.Preview), o.previewRank(r.Preview)))
 	case o.suspect && !r.DryRun: // what is learned on a wrong time is left behind with it
 		o.reply(r.ID, Reply{}, schema.Errorf(schema.Unavailable, "readings cannot be dated while the time is not known; 'rebound cluster show' says why, and what to do"))
 	default:
@@ -93,6 +102,9 @@ func (o *Owner) advance(jobs *[]*job) (worked bool) {
 		var reply *Reply
 		if worked, reply = j.step(); reply != nil {
 			o.reply(j.id, *reply, nil)
+			for _, id := range j.repeats {
+				o.reply(id, *reply, nil)
+			}
 		}
 		return reply != nil
 	})

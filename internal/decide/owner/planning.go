@@ -40,9 +40,9 @@ type sectionPlanning struct {
 	// first is nil unless it has lately made first plans.
 	first *firstPlans
 
-	// urgent asks for a replan without waiting for its turn.
-	urgent    bool
-	plannedAt protocol.Instant
+	// urgent asks for a replan without waiting for its turn. ordered means that no turn has yet seen what an operator last changed.
+	urgent, ordered bool
+	plannedAt       protocol.Instant
 	// pause is how long after plannedAt its turn comes.
 	pause protocol.Millis
 	// reconcileDue says that some transformer's backlog is due, and deferred that one will be once the planner has had its turn.
@@ -94,6 +94,7 @@ func (o *Owner) replan() bool {
 		switch {
 		case !s.live() || s.replanning.open() || !s.idle():
 		case s.offering.open() && s.shedWaits(): // its offer would have to wait for the turn
+		case s.urgent && s.callWaits() && s.rank() == Wave: // in a large section, one wave's answers never end before the next's begin
 		case s.urgent || routine || s.owed() != nil:
 			s.plan()
 			return true
@@ -115,7 +116,7 @@ func (s *section) plan() {
 	s.followFreeze()
 	s.passOnAlerts()
 	if s.owed() == nil && (s.barred() || s.nextAnswer() == nil) && !s.due(s.replanProblem(nil, s.admitted(0), nil)).Any() {
-		s.plannedAt, s.pause, s.urgent = s.owner.now, replanEvery, false
+		s.plannedAt, s.pause, s.urgent, s.ordered = s.owner.now, replanEvery, false, false
 		return
 	}
 	s.replanning = &Errand{books: s, wanted: func() bool { return !s.owner.timeInDoubt() }, begin: s.beginTurn, dropped: s.passOnTouches}
@@ -129,9 +130,21 @@ func (s *section) rank() Rank {
 	case e != nil && !s.reconcileDue && !s.owner.state.Unanswered(&e.Order, s.index).Empty():
 		return Call
 	case e != nil || s.reconcileDue || s.urgent:
-		return Safety
+		return s.urgency()
 	}
 	return Routine
+}
+
+// urgency is the rank of a turn that is not routine. The reconciler lets excluded homes go by itself, but leaves a squeezed transformer to the planner.
+func (s *section) urgency() Rank {
+	o := s.owner
+	squeezed := func(t int32) bool {
+		return o.transformers[t].listed && o.state.Squeezed(o.state.Transformers[t], o.now.Minute())
+	}
+	if s.ordered || s.owed() != nil || slices.ContainsFunc(s.members, squeezed) {
+		return Safety
+	}
+	return Wave
 }
 
 // due returns what the planner would read, to solve a problem now.
@@ -151,13 +164,13 @@ func (s *section) due(problem planner.Problem) planner.Reading {
 
 func (s *section) beginTurn(errand *Errand) (work, then func()) {
 	s.passOnTouches()
-	from, barred := s.footing(), s.barred()
-	s.plannedAt, s.pause, s.urgent = s.owner.now, replanEvery, false
+	from, barred, ordered := s.footing(), s.barred(), s.ordered
+	s.plannedAt, s.pause, s.urgent, s.ordered = s.owner.now, replanEvery, false, false
 	errand.wanted = func() bool { return !s.owner.timeInDoubt() && s.barred() == barred && s.standsOn(from) }
 	errand.dropped = func() {
 		s.passOnTouches()
 		s.planner.Retry()
-		s.urgent = true
+		s.urgent, s.ordered = true, s.ordered || ordered
 	}
 	var book func()
 	if e := s.owed(); e != nil {

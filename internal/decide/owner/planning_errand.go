@@ -16,6 +16,7 @@ const (
 	Safety  Rank = iota // carries out a cancel, an exclusion, a derating or a shed
 	Trial               // works out the question that comes before a cancel or a shortening
 	Call                // answers a call or an extension
+	Wave                // goes on with a change once devices have answered its last plans
 	Routine             // keeps plans and expectations up to date
 	Preview
 )

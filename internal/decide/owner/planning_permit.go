@@ -51,9 +51,10 @@ func (s *section) replanProblem(errand *Errand, orders []planner.Order, supposed
 func (s *section) standingOrders(orders []planner.Order) ([]planner.Order, planner.Recovery) {
 	o, now := s.owner, s.owner.now.Minute()
 	cancelled := slices.ContainsFunc(o.active, func(e *shard.Event) bool { return e.Cut().Empty() && o.state.Covers(&e.Order, s.index) })
-	easing := cancelled && slices.ContainsFunc(s.members, o.easesOut)
+	over := func(order planner.Order) bool { return order.End <= now }
+	easing := cancelled && (o.state.Frozen || slices.ContainsFunc(orders, over)) && slices.ContainsFunc(s.members, o.easesOut) // which reads every plan
 	claims := func(order planner.Order) bool {
-		if easing && order.End <= now { // its recovery leaves no time for theirs
+		if easing && over(order) { // its recovery leaves no time for theirs
 			return false
 		}
 		if cancelled { // homes that are held this early may be so for that one
@@ -128,9 +129,8 @@ func (s replanned) Read(position int, into *planner.Transformer) {
 	s.read(s.supposed, position, into)
 	state, now := s.owner.state, s.owner.now.Minute()
 	t := state.Transformers[s.members[position]]
-	easing := s.owner.easesOut(s.members[position])
 	ordered := slices.ContainsFunc(s.orders, func(o planner.Order) bool {
-		return (o.Only == nil || slices.Contains(o.Only, position)) && (!easing || o.End > now)
+		return (o.Only == nil || slices.Contains(o.Only, position)) && (o.End > now || !s.owner.easesOut(s.members[position]))
 	})
 	unsure := state.Barred(t, now)
 	into.Closed = s.barred()

@@ -129,7 +129,7 @@ func (o *Owner) list(index int32, ordered bool) {
 	}
 	s := o.sections[o.state.Transformers[index].Section]
 	if t.listed, t.due, t.marked, s.reconcileDue = true, true, false, true; ordered {
-		t.wavedAt, t.waves, s.urgent = 0, 0, true
+		t.wavedAt, t.waves, s.urgent, s.ordered = 0, 0, true, true
 		o.touch(index)
 	}
 }
@@ -190,7 +190,7 @@ func (o *Owner) reconcile() bool {
 			continue
 		}
 		if s.reconcileDue, s.deferred = false, planning; s.replanning.open() {
-			s.replanning.hasten(Safety)
+			s.replanning.hasten(s.urgency())
 		}
 		s.withdraw(planning)
 		return true

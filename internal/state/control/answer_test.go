@@ -64,9 +64,28 @@ func TestASlowShardMakesACallSlowerAndNotSmaller(t *testing.T) {
 }
 
 func TestAShardThatRunsOutOfTimeOffersWhatItHas(t *testing.T) {
-	e := loadedInOne(t).callSlowly(smallCall("slower"), 28*protocol.Second, 1)
+	e := loadedInOne(t).callSlowly(smallCall("slower"), 35*protocol.Second, 1)
 	if e.AdmittedKW != 3 || !strings.Contains(e.Reason, "on 1 transformer, the servers were still planning") {
 		t.Errorf("three of four feeders were planned, and it got %v of 4 kW: %s", e.AdmittedKW, e.Reason)
+	}
+}
+
+func TestACallIsNotRefusedBecauseItsFirstOfferIsSlow(t *testing.T) {
+	c := loadedInOne(t)
+	s, first := c.shards[0], c.timer+2*protocol.OneMinute
+	var waiting []*owner.Errand
+	s.owner.SetAside(func(e *owner.Errand) { waiting = append(waiting, e) })
+	id := c.must(control.CallCommand("ann", smallCall("slowest"))).Event
+	for ; c.event(id).Decision == schema.Pending; c.step() {
+		if c.timer >= first && len(waiting) > 0 {
+			c.hear(s)
+			c.runErrand(waiting[0])
+			waiting = waiting[1:]
+			c.serve(s)
+		}
+	}
+	if e := c.event(id); e.Decision != schema.Admitted {
+		t.Errorf("it was %s: %s", e.Decision, e.Reason)
 	}
 }
 
