@@ -1,9 +1,15 @@
 #!/usr/bin/env python3
 """events.py OUT: a line for each event of a run."""
-import json, sys
+import json, os, re, sys
 
 result = json.load(open(sys.argv[1] + "/result.json"))
-print("violations", result["violations"])
+print("violations", sum(result["violations"].values()))
 for e in result["events"]:
     print(e["event"], e["status"], *("%s %.3g" % (name, e[key]) for name, key in (
         ("kW", "admitted_kw_per_home"), ("answer", "answer_s"), ("first", "armed_p99_s_without_later_joiners"), ("all", "armed_p99_s")) if e.get(key) is not None))
+if os.path.exists(sys.argv[1] + "/bench.json"):
+    bench = json.load(open(sys.argv[1] + "/bench.json"))
+    for f in bench["figures"]:
+        if f["samples"] and re.search("target|feed|readers|No owner|preview", f["name"]):
+            print(f["name"], *("%.3g" % s for s in (f["samples"] if len(f["samples"]) < 6 else [max(f["samples"])])))
+    print(*bench["problems"] or [])

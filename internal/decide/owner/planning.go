@@ -15,6 +15,9 @@ const (
 	replanEvery = 10 * protocol.Second
 	// A call plans every section at once. Their next rounds cost as much again, and in a large fleet are spread over replanSpread.
 	replanSpread = 2 * replanEvery
+	// In a large section, one wave's answers never end before the next's begin, and each turn copies most of it. So after a turn
+	// they are gathered for gatherTimes as long as that took, up to longestGathering.
+	gatherTimes, longestGathering = 10, 2 * protocol.Second
 )
 
 // ownerPlanning is the part of an Owner that keeps plans in line with the orders in force.
@@ -43,8 +46,8 @@ type sectionPlanning struct {
 	// urgent asks for a replan without waiting for its turn. ordered means that no turn has yet seen what an operator last changed.
 	urgent, ordered bool
 	plannedAt       protocol.Instant
-	// pause is how long after plannedAt its turn comes.
-	pause protocol.Millis
+	// pause is how long after plannedAt its turn comes, and gathering how long the next wave waits.
+	pause, gathering protocol.Millis
 	// reconcileDue says that some transformer's backlog is due, and deferred that one will be once the planner has had its turn.
 	reconcileDue, deferred bool
 	// plansEnd is no earlier than the end of its last plan.
@@ -94,7 +97,7 @@ func (o *Owner) replan() bool {
 		switch {
 		case !s.live() || s.replanning.open() || !s.idle():
 		case s.offering.open() && s.shedWaits(): // its offer would have to wait for the turn
-		case s.urgent && s.callWaits() && s.rank() == Wave: // in a large section, one wave's answers never end before the next's begin
+		case s.urgent && (!o.elapsed(s.plannedAt, s.gathering) || s.callWaits()) && s.rank() == Wave:
 		case s.urgent || routine || s.owed() != nil:
 			s.plan()
 			return true
@@ -119,7 +122,9 @@ func (s *section) plan() {
 		s.plannedAt, s.pause, s.urgent, s.ordered = s.owner.now, replanEvery, false, false
 		return
 	}
-	s.replanning = &Errand{books: s, wanted: func() bool { return !s.owner.timeInDoubt() }, begin: s.beginTurn, dropped: s.passOnTouches}
+	askedAt := s.owner.now
+	begin := func(errand *Errand) (work, then func()) { return s.beginTurn(errand, askedAt) }
+	s.replanning = &Errand{books: s, wanted: func() bool { return !s.owner.timeInDoubt() }, begin: begin, dropped: s.passOnTouches}
 	s.start(rank, s.replanning)
 }
 
@@ -162,7 +167,7 @@ func (s *section) due(problem planner.Problem) planner.Reading {
 	return s.planner.Due(problem)
 }
 
-func (s *section) beginTurn(errand *Errand) (work, then func()) {
+func (s *section) beginTurn(errand *Errand, askedAt protocol.Instant) (work, then func()) {
 	s.passOnTouches()
 	from, barred, ordered := s.footing(), s.barred(), s.ordered
 	s.plannedAt, s.pause, s.urgent, s.ordered = s.owner.now, replanEvery, false, false
@@ -185,6 +190,7 @@ func (s *section) beginTurn(errand *Errand) (work, then func()) {
 		s.hearProtector()
 		s.hearCheck()
 		s.plannedAt, s.stuck = s.owner.now, s.planner.Stuck()
+		s.gathering = min(gatherTimes*s.plannedAt.Sub(askedAt), longestGathering)
 		book()
 	}
 }

@@ -1,0 +1,15 @@
+#!/bin/bash
+# run.sh DRILL SCENARIO: plays one of this directory's timelines over speed-cold with ./rebound, on 32 cores, and prints its figures.
+x=$(dirname "$0")
+rm -rf out trace
+play() { timeout 560 ./rebound sim "$1" "$scenario" --with "$x/$drill.yaml" --out out --trace trace "${@:2}" > log 2>&1; }
+drill=$1 scenario=$2
+case $drill in
+targets) play bench --server-cpus 0-19 --until 'd1 16:47:50' ;;
+lost-site) play bench --server-cpus 0-19 --until 'd1 16:46:10' ;;
+2-workers) play run --mode live --scale 0.33 --server-cpus 0-9 --worker-cpus 10-12 --worker-cpus 13-15 ;;
+4-workers) play run --mode live --scale 0.33 --server-cpus 0-9 --worker-cpus 10-12 --worker-cpus 13-15 --worker-cpus 16-18 --worker-cpus 19-21 ;;
+*) play run --mode live --server-cpus 0-19 ;;
+esac
+[ -f out/result.json ] || tail -5 log
+"$x/events.py" out
