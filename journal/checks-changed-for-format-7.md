@@ -179,3 +179,7 @@ Twenty new tests of fixes were run on 53d0816d, in the simulator, forecast, sett
 | Its bound, in the first 75 minutes of a recovery | Looser. It looks for the no-event peak until debts are judged, nine hours after the cut, as the documented ceiling does. It had looked eight. On night 21007 it said 109%, and with links then cut for good the judge found 101.6% |
 | Its model | It counts the heat that tanks take before a cut, and no longer starts long-freed thermostats together as a second cut ends. [Both were errors](no-peak-at-the-end.md) |
 | `TestPlansMadeInPreheatingStillEndInABookedPeak` | Replaced by strict tests, one of which cuts the links and judges what homes draw |
+
+## A shard that runs out of time
+
+`TestAShardThatRunsOutOfTimeOffersWhatItHas` takes 35 s over each feeder, for 28. The 90 s now run from the first offer, so at 28 all four feeders are in time. It expects the same.

@@ -8,7 +8,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Late in a long recovery, the baseline of inverters in heavy houses sinks](baseline_sinks_late_in_recovery.md)
 - [A cut in sunshine is misreported where batteries charge from panels](batteries_in_sunshine_misreported.md)
 - [A call just after a flicker passes a transformer's limit](call_after_a_flicker_passes_the_limit.md)
-- [At six million devices, a call soon after a fleet-wide cancel is refused for want of processors](call_after_large_cancel_is_refused.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
@@ -156,6 +155,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A broken link made drains and moves fail](broken_link_blocks_drain.md)
 - [A broken link kept a cancel from the devices of one server](broken_link_holds_up_cancel.md)
 - [A cut with 12 hours' notice delivered less than it admitted on most seeds](burlington_notice_delivers_less.md)
+- [At six million devices, a call soon after a fleet-wide cancel was refused for want of processors](call_after_large_cancel_is_refused.md)
 - [A confirmed call passes a limit that was set after its preview](call_after_preview_passes_new_limit.md)
 - [A call was answered as admitted before its shard had the decision](call_answered_before_shards.md)
 - [A call as the power failed ended the pickup](call_as_power_fails_ends_pickup.md)
