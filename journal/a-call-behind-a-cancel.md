@@ -36,7 +36,7 @@ One run of each, on a crowded machine. The first three changes were not run apar
 | Locks held for inputs, which are mostly snapshots, s | 86 | 87 | 41 |
 | Plans for each device | 7.2 | 6.9 | 7.0 |
 
-Cheaper rounds only made more of them. So a section now gathers answers for ten times as long as its last turn took, up to 2 s. Those are the first values tried. In virtual time a turn takes none.
+Cheaper rounds only made more of them. So a section now gathers answers for ten times as long as its last turn took, up to 2 s. Those are the first values tried. `speed-cold` at 0.005 and `cancel-in-preheating` gave the same result.json in virtual time.
 
 A turn keeps the rank of safety if it is the first since an operator's change, or if a transformer is squeezed. The reconciler lets excluded homes go without the planner, so they wait for no call.
 
