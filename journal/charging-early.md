@@ -28,7 +28,7 @@ The runs stop as the power fails. "Short" counts cars that then lack more than t
 
 The last is for streets with no room. Their cars were forced by their deadlines anyway, so that load only comes an hour sooner. It applies to no event's plan, whose promise counts on that hour, and not in a pickup's queue. A charger of another make may not do it.
 
-No promise then broke on seeds 101 to 120, nor on 121 to 140 with every link lost from the first outage on. The judge excuses nothing: by the true load, every shortfall that we traced could have been prevented.
+No promise then broke on seeds 101 to 120, nor on 121 to 140 with every link lost from the first outage on. Nor did one later, on 801 to 820 and 901 to 920. The judge excuses nothing: by the true load, every shortfall that we traced could have been prevented.
 
 ## What it costs
 

@@ -57,5 +57,6 @@ It now takes and restores real backups, which at once found two faults. Homes th
 | The new one, from 9200001, stopped early | 3 of about 860 | Two small asks after an earlier cut's echo, since mended, and one amendment. Three more passed a bound on cold that we had guessed, by 0.01 °C, and it is now the floor |
 | From 9300001, with that mended | 10 of 2,000 | Three narrow events, since mended. Five [short beside homes that they cannot hold](bugs/event_beside_homes_it_cannot_hold_falls_short.md), and two [amendments](bugs/amendment_gets_less_than_cancel_and_call.md) |
 | From 9400001, with both mended | 3 of 400 | All were short on their streets, and one had a cold home too. On 9400156 the streets gave 11 kW of 21 and no shortfall was shown, since the report had enough |
+| From 9500001 and 9700001, once cuts were steered | 2 of 900, and none of 400 | Both were promised under 4 kW beside homes at their limits, and showed their shortfalls |
 
-So about one seed in 200 still fails. No roll has, and in the last two runs every report that was short had its shortfall shown. The first row is of another test, and is no baseline for the rest.
+So a few seeds in a thousand still fail. No roll has, and in the last three runs every report that was short had its shortfall shown. The first row is of another test, and is no baseline for the rest.

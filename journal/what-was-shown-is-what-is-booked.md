@@ -69,3 +69,28 @@ A call or an amendment is reserved and then decided, so it can be refused with n
 
 A series is tried whole before any peak is called. A later peak can still fall short beside the first's real plans, as 1 in 76 did, and is then refused by itself.
 Cancelling the others would be tidier. But the next dry run would show the same figure, and the series could never be confirmed.
+
+## A peak that is called ahead of a promise
+
+A series sizes its first peak with no regard to the second. A peak that is moved or called again is simulated together with it. I took that for an unfair test, and set out to make the order of the calls not matter.
+
+Two other causes showed first. [Timed holds](bugs/moved_cut_keeps_old_timed_holds.md) could not move. And the test's operator begins ten minutes after the fleet's first reports, so that the second call falls in [a dip](bugs/young_fleets_offer_dips.md): in six of eight seeds that failed, a fresh series got less then too. The rows below begin after 40 minutes, with `-desk-after 40`.
+
+| Option | Moved, and called again, on seeds 1001 to 1040 | On 2001 to 2040 |
+|---|---|---|
+| Simulate the cuts together. It is what ships | 30 and 30 of 39 | 38 and 34 of 40 |
+| Give it what it would get first, as far as each later promise would be made again on top | 33 and 34 | 37 and 34. First plans must serve both cuts, and sometimes gave less than the joint figure |
+| The better of those two | Not run | 37 and 36 |
+| That, but only as far as the cuts together strain no guard | 33 and 34 | Not run |
+
+To see what homes did, 16 calm nights with a series, from seed 31000, had their second peak called first at 0.7 kW a home, and then their first at all there is. The third option admitted much more on three:
+
+| Night | Together | In turn | In turn, with no strain |
+|---|---|---|---|
+| 31001 | 0.11 | 1.07 | 1.07. At 0.3 of its size, it admits 0.72 for 0.20 and gives 0.75. The second peak gives 0.68 for 0.65, and no guard fails |
+| 31002 | Nothing. Added overload on 2 transformers | 0.17, and on 6 | 0.08 |
+| 31004 | 0.25. The feeder reaches 99.8% of its peak | 0.53, and 110% | 0.26 |
+
+So my premise was half wrong. On night 31004 the joint simulation is right, and the same calls [in the order of their cuts](bugs/two_calls_in_order_make_a_peak.md) make the peak too. What a fresh series gets is not always safe to give.
+
+The last option keeps night 31001's gain and declines that peak. It is `experiments/inturn/in-turn.patch`, which applies to 214ed39d. It does not ship: only one small night shows what homes do under it, and it makes up to six more searches for such a call. The full night 31001, under the third option, was also stopped after eight minutes of processor time, and no cause was found for that.

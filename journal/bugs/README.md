@@ -77,10 +77,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Plans that took over from pickups passed the limit for comfort](take_over_passes_limit.md)
 - [Three reports that were within their limits no longer are](three_reports_are_further_out.md)
 - [A timed limit that has run out starts again after a cut](timed_battery_limit_starts_again.md)
+- [Two calls in the order of their cuts can make a new peak](two_calls_in_order_make_a_peak.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
 - [One wave of plans can book a new peak that only the next wave mends](waves_book_a_peak.md)
 - [Another transformer's meter, or its history, adds false headroom until it is named](wrong_meter_adds_headroom_until_named.md)
 - [Meters that are all wrong alike scale sound devices' watts](wrong_meters_scale_sound_devices.md)
+- [A fleet's offer can halve for some minutes, a quarter of an hour after its first reports](young_fleets_offer_dips.md)
 
 ## Fixed
 
