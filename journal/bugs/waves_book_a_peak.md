@@ -8,6 +8,6 @@
   2. **First plans** are not simulated again with haste, so that no call takes longer. They reach 106% on night 21034, and 108% for coarse inverters, until the next round.
   3. **Homes that must run as a deep cut ends.** On night 21023 the ideal has 115% in the first quarter hour, the check later 134%, and with links up homes drew 108%. The mark at which a cold home outranks the ceiling tightens as the cut ends. Easing it over an hour took that ideal from 115% to 109 to 112%, so it is not the whole cause, and was not kept.
 
-  `two-peaks`, `cold-week` and nights 75 and 80 still trip, at 105 to 109%, and night 30 did at 106% with haste alone.
+  `two-peaks`, `cold-week` and nights 30, 75 and 80 still trip, at 105 to 108%. Night 30 has more to repay than even all its margins hold.
 - **Fix:** None for these. For the first, a plan that is short could end later, with turns that make up for it.
 - **Test:** Three tests in internal/verify/sim/virtual expect it, by `bookedPeakStill`. `TestGuardsHoldInEveryKindOfScenario` holds the named scenarios to their records
