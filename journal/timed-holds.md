@@ -106,3 +106,47 @@ What is known of it: the zone finds the afternoon 2.9 °C warmer than forecast, 
 Untried: reading a history of run time by each stage, with a curve of capacity in place of one of efficiency; and scaling the inverters by what their transformers' meters have read at night.
 
 In drawn night 1001 with 30% on timed holds, planning them was 29% of the processor's time up to 20:00. Of that, 18 points went on opening a round for each order, and 10 on the search. Sharing one round among the orders is untried.
+
+## Half a kilowatt
+
+The trial's advantage was not its true houses so much as three faults here. Figures are what the planner finds for the larger feeder on seed 1, in kW a home. Each row includes those above it, but for the last two, and the search alone moves them by 0.01.
+
+| Step | Mild | Cold |
+|---|---|---|
+| Before | 0.39 | 0.24 |
+| Run time is read by a curve of capacity, and not of efficiency | 0.41 | 0.25 |
+| A smaller reserve, up to the transformer's own peak and 0.7 standard deviations | 0.47 | 0.26 |
+| Hours of lockout teach no free heat, and an inverter's normal draw has its defrosts | 0.48 | 0.24 |
+| What is taken off a meter's past for inverters is not doubted | 0.48 | 0.34 |
+| A hold's last warming may follow the load towards the morning's peak; a bound on each transformer's simulated load | 0.48 | 0.35 |
+| A locked-out house keeps its week of history (seed 2 went from 0.16 to 0.43) | | 0.39 |
+| The first reading is no change of setpoint | 0.45 | 0.39 |
+| Inverters start first; rises count for 102% and not 105% | 0.47 | 0.39 |
+| Holds that may linger get the room that the rest leave | 0.48 | 0.39 |
+| By itself: a hold that is shallow from the first may linger | 0.48 | 0.43 |
+| By itself: every home with a battery is held, which overstates it | 0.54 | 0.44 |
+
+**The night was forecast too high because of a doubt, not a model.** Inverters have no history, so their modelled draw is taken off the meters' past. That was doubted by a fifth, which pulled each hour's other load towards the present level: 0.55 kW at night for a true 0.44, and too little in the evening, which is the ceiling. But the same error is put back in the forecast, since nothing ever measures these units.
+
+**Every thermostat seemed to change its setpoint as it was first read.** A bridge reports before it has a reading. The guess then passed for the resident's, and the house was followed as an upset one for twelve hours. That put the mild peak 0.05 too high, so some of the gain above it was a new peak: 103 to 104%.
+
+**The ledger counts a held home at its normal draw, and then kept 2.8 standard deviations too.** With the trial's rule alone, mild transformers were over their limits two or three times as long as their twins. So the simulated load has a bound of its own. In the cold that bound binds: 1.2 standard deviations under the limit gave 0.34 to 0.37 admitted and 92 to 97% of the twins' time over it, 0.5 gave 0.33 to 0.48 and 98 to 108%, and none gave 0.44 to 0.51 and failed `over_limit` on one seed of two. Those are different seeds.
+
+With nearly the final code, lifting one limit at a time gave:
+
+| | Both limits | No transformer's limit | No ceiling | Neither |
+|---|---|---|---|---|
+| Mild, seed 2 | 0.49 | 0.51 | 0.54 | 0.58 |
+| Cold, seed 3 | 0.44 | 0.56 | 0.46 | 0.57 |
+
+So the aim is met in mild weather. In the cold it is met on one seed of five, and only more time over the transformers' limits would have given it on the rest.
+
+Three constants were fitted to the simulator, and no real house has borne them out. Compressors showed air of 1.0 kWh a degree where strips showed 0.89, so their heat counts for 90% in that lesson; the mild report was 5% high without it. Under the ceiling, a rise counts for 112% in its first 45 minutes and 86% after, and a fall for 82%.
+
+A fleet of inverters alone had the typical house of the first simulator, with heavy air and no walls. With light air and walls, drawn night 33 gave 0.49 of its 0.50 in place of 0.19, and 0.32 before any of this.
+
+Wrong guesses:
+
+- **That the slope of the free heat was the fault.** Mending it took the phantom sunshine from 2.8 °C to 0.6, and left the night as high against the evening as before.
+- **That the search wasted room.** Forty or a hundred rounds in place of ten, other orders of the ends, nine hours of lingering and 4% of cold rooms each gave under 0.015.
+- **That the borrowed loss was too low.** 6% more gave 0.56 in mild weather, by raising the forecast peak, and 0.29 in the cold.

@@ -77,6 +77,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Plans that took over from pickups passed the limit for comfort](take_over_passes_limit.md)
 - [Three reports that were within their limits no longer are](three_reports_are_further_out.md)
 - [A timed limit that has run out starts again after a cut](timed_battery_limit_starts_again.md)
+- [In deep cold, timed holds are reported 5 to 9% low](timed_inverters_in_deep_cold_reported_low.md)
+- [A recovery from timed holds can overload three or four transformers in 100](timed_recovery_overloads_a_few_transformers.md)
 - [Two calls in the order of their cuts can make a new peak](two_calls_in_order_make_a_peak.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
 - [One wave of plans can book a new peak that only the next wave mends](waves_book_a_peak.md)

@@ -181,8 +181,13 @@ func TestRealHomesOnTimedHoldsGiveNearlyHalfAKilowattInDeepColdToo(t *testing.T)
 			short.Skip(t)
 			t.Parallel()
 			_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte("extends: "+name+".yaml\nrun: {end: d1 20:05}\n"), "", scenario.Options{Scale: 0.2})), ledger)
-			if e := result.Events[0]; e.Admitted < 0.4 || *e.Mean < 0.48 || *e.Firm < 0.9*e.Admitted {
+			e := result.Events[0]
+			if e.Admitted < 0.4 || *e.Mean < 0.48 || *e.Firm < 0.9*e.Admitted {
 				t.Errorf("admitted %.2f, and gave %.2f kW a home, or %.2f on average", e.Admitted, *e.Firm, *e.Mean)
+			}
+			// This is expected to fail: see journal/bugs/timed_inverters_in_deep_cold_reported_low.md.
+			if t.Log(e.Admitted, *e.Mean, *e.Reported); strings.Contains(name, "cold") && *e.Reported >= *e.Mean {
+				t.Error("deep cold is no longer reported low: close the bug, and take it out of docs/known-issues.md")
 			}
 		})
 	}
