@@ -183,3 +183,38 @@ Twenty new tests of fixes were run on 53d0816d, in the simulator, forecast, sett
 ## A shard that runs out of time
 
 `TestAShardThatRunsOutOfTimeOffersWhatItHas` takes 35 s over each feeder, for 28. The 90 s now run from the first offer, so at 28 all four feeders are in time. It expects the same.
+
+## Checked independently: from 68cf4345 to 230e988d
+
+The row above on the records of eb3b91d7 had no independent check, and nor had the last changes to the judging of a real bridge. Every changed line of a test, the world and `recorded.json` was read by someone who wrote none of them. The per-night figures in `nights.json` and the oracle's case were not.
+
+| Check | As strict? | Why, and what became of it |
+|---|---|---|
+| Three expected failures of `booked_peak`, and five scenarios recorded as failing it | **No** | The figure stopped at 2, and each record allowed more than that, so none could fail by growing worse. The cap has since gone |
+| A morning cut at 104.3% of its peak | No: it had passed. It was bounded by its record | Mended since, and an ordinary test again |
+| First plans alone, with 1.75 of the allowance for overloads | No: it had passed. It is bounded by its record, but luck allows up to 3.7 | Still an open bug |
+| Three reports that are further out | No: they had passed. Two are bounded by their records, and the third at 80% of the truth | Still an open bug |
+| Seed 61 of the orders | No, but it excused only one message, with a figure under 12 kW | Mended since, and the excuse has gone |
+| `night-event`, recorded as failing `recovery` at 2.14 | No | Mended since, and recorded as passing |
+| The other records | Yes | Of those over a limit, two more rose: a thin morning's report from 0.084 to 0.09, and that of `half-delivered` from 4.19 to 4.22 of its limit. Three of `overshoot` fell by about half or more |
+| Tanks and cars on first plans, and an amended event's overshoot | Stricter | Each expected failure is now held to every guard |
+| The judging of a real bridge | Yes, for false answers | Two were planted. A bridge that acknowledges at its first look had 120 breaches, and one that does not wait for the older hold to go had 31. The old judge took a plan as stored once its hold landed, so by reading it would have passed the second |
+| The estimate's test of drawn fleets, which needs `-fleets` | It replaced nothing | It is a way to measure, and about one fleet in six misses its 15%. `TestASimulatedFleetGivesWithinFifteenPercentOfTheEstimateFromItsFiles` holds one fleet to the same bound in every full run. So the claim for flawed fleets has no guard |
+| Two expected failures with no bound | No | The light houses on timed holds have been mended since. The relays that overstate may now be reported 12% over, and are 8% over |
+
+## Checked independently: since 230e988d
+
+Every changed line of a test, the judge and the records was read. No bugs were planted.
+
+| Check | Found | Now |
+|---|---|---|
+| Baseboards behind hubs | The bug was to close at 90% of the promise, and the new test took 85 | 90 again, which it passes |
+| A cut on the next morning | The bug was to close at 0.7 of the guard's allowance, and the new test took all of it | 0.7 again, which it passes |
+| A target's corridor | **Looser.** A small target may be steered up to 35 W a home above itself, where it had to be exact | Left so. It is the new rule, has a test of its own, and is half of what `tracked` allows |
+| A holdout with figures in doubt | Looser on purpose: a few held kWh no longer void it | Both sides of that are tested |
+| A holdout after offline reboots | It was to close at 0.15 kW a home, and is held to 0.1 either way. A quarter hour may be 0.2 out, which is far over the guard | Stricter than promised |
+| A cut on a wrong time | The old test was to close once over 6 kWh were paid. The new one also accepts a cut that is held for a ruling | That is the new rule. It has 72 cases for one, and pay must be within 15% |
+| Held rows in the test of evidence | The test itself rules rightly for sound homes, so it shows what pay can be and not what it is with no ruling. At most 15% may be held | Sound |
+| The check after bookings | As its author says above. Its longer look for the no-event peak can only lower what it reports, and the judge's own `feeder_rebound` is as it was | Sound |
+| A small event's make-up, light houses on timed holds, a stale OpenADR bridge, seed 61 | Each expected failure became an ordinary test, at the limit that it named | As strict |
+| A shard that runs out of time | Its feeders are slower, so that one still misses the later deadline | As strict |

@@ -73,6 +73,8 @@ timeline:
 `), ledger)
 	if e := result.Events[0]; *e.Reported < 1.05**e.Mean {
 		t.Errorf("%.2f kW a home were given and %.2f reported: close the bug", *e.Mean, *e.Reported)
+	} else if *e.Reported > 1.12**e.Mean {
+		t.Errorf("%.2f kW a home were given and %.2f reported, which is worse than is known", *e.Mean, *e.Reported)
 	} else {
 		t.Logf("%.2f kW a home were given and %.2f reported", *e.Mean, *e.Reported)
 	}

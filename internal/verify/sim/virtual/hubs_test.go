@@ -137,7 +137,7 @@ weather: {outdoor_c_by_zone: {default: [{at: d1 12:00, c: -5}]}}
 timeline: [{at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 20}]
 `), "", scenario.Options{})), ledger)
 	e := result.Events[0]
-	if requirePromises(t, result); e.Admitted < 0.7 || *e.DeliveredPct < 85 { // so few homes are 0.05 kW out by chance
+	if requirePromises(t, result); e.Admitted < 0.7 || *e.DeliveredPct < 90 {
 		t.Errorf("its worst quarter hour gave %.0f%% of %.2f kW a home", *e.DeliveredPct, e.Admitted)
 	}
 }

@@ -51,7 +51,9 @@ timeline:
 // Held under the morning's peak, this recovery ended a tenth above the evening's. With room kept in hand all afternoon, it ended 4% above.
 func TestACutOnTheNextMorningEndsUnderTheEveningsPeak(t *testing.T) {
 	t.Parallel()
-	requireAsRecorded(t, parse(t, "seed: 516\nrun: {start: d1 16:45, end: d2 22:00}"+morningCut), guard("feeder_rebound"))
+	rebound := guard("feeder_rebound")
+	rebound.limit = 0.7
+	requireAsRecorded(t, parse(t, "seed: 516\nrun: {start: d1 16:45, end: d2 22:00}"+morningCut), rebound)
 }
 
 // Expected to fail: see journal/bugs/night_cut_reaches_the_evenings_load_early.md.
