@@ -30,7 +30,7 @@ These are the nights of [the earlier entry](only-the-room-that-is-needed.md), an
 |---|---|---|---|
 | 40 calm from 5000, of 1,040 homes | 37 with the table above and the batteries' mend; three with its first and last rows | 3: 5011, 5030 and 5037 | 107.2% |
 | The 12 rough from 6000 that have an outage, of 320 homes | Before the peak so far counted in full; half of them before cars counted | 7, all on `recovery` | 102.2% |
-| Three calm ones of 5,200 homes that had failed | With all of it | 5037, on all four. 5028 and 5030 pass | 108.3% |
+| Four calm ones of 5,200 homes, chosen for having failed at some size | With all of it | 5037 on all four, and 5011 on `added_overload`. 5028 and 5030 pass | 108.3% |
 
 ## Tried and dropped
 
@@ -46,7 +46,7 @@ These are the nights of [the earlier entry](only-the-room-that-is-needed.md), an
 - **The no-event peak is misjudged.** The ceiling was over the true peak by 3% on 5030 and night 70, 6% on 5037 and 21035, and 9% on 9516. The first two came from the estimate of a peak that had passed under a cut. A recovery that needs all of its room then runs at the wrong level for hours, and meters cannot show that.
 - **A second cut's ceiling holds from the end of the first.** On night 31004, with cuts at 16:00 and 02:00, it rose from 2,160 to 3,450 kW as the first ended, for a morning peak after setbacks that was ten hours off. The feeder reached 109%. So distant a peak counts in full there, where a single cut's counts at 97%. Nothing was tried.
 - **Outages.** A cut is sized to use its room, and an outage takes both heat and time. The seven that failed lost power for 20 to 65 minutes. [The forecast adds to that](bugs/outage_in_recovery_keeps_homes_cold.md).
-- **Transformers of five homes.** 5011 overloaded 3 of 208, where two are allowed. On 21005 they have no room for five hours after the cut, and its homes are behind hubs.
+- **Transformers of five homes.** 5011 overloaded 3 of 208, where two are allowed, and 25 at 5,200 homes. That is not traced. On 21005 they have no room for five hours after the cut, and its homes are behind hubs.
 - **Sunshine is still held back twice** at midday: night 10 had no room on its transformers while its twin drew a tenth of its peak. It recovered in 391 minutes at first, and in 276 at the end.
 
 ## Wrong guesses
