@@ -3,6 +3,7 @@ package owner_test
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
@@ -69,5 +70,24 @@ func TestATimedThermostatThatANewOwnerHasNotHeardIsStillBookedCaps(t *testing.T)
 		case !capped && newOwner:
 			t.Error("it is booked no caps,", mended)
 		}
+	}
+}
+
+// See journal/bugs/inverters_stay_cool_and_held.md.
+func TestInvertersOnALevelLoadAreStillCoolAndHeldNineHoursAfterACut(t *testing.T) {
+	short.Skip(t)
+	r := newSilentRig(t, 1, 20)
+	r.each(func(h *home) { h.modulates, h.indoor = true, 21 })
+	r.setLimit(73_500)
+	r.run(100)
+	order := r.admit(1, 20, 120, 1000, func(order *shard.Order) { order.CeilingPct = 0 })
+	r.run(int(order.End + 9*60 - r.minute(0)))
+	var cool float64
+	r.each(func(h *home) { cool += (21 - h.indoor) / float64(len(r.homes)) })
+	held := r.heldHomes(r.minute(0), r.minute(60))
+	if t.Logf("they are %.2f °C short, and %d are held", cool, held); held == 0 && cool < 0.1 {
+		t.Error("they are warm and free,", mended)
+	} else if cool > 0.5 {
+		t.Error("that is colder than is known")
 	}
 }

@@ -77,6 +77,8 @@ type home struct {
 	minRun protocol.Millis
 	// offAtUnit makes it give no heat when its thermostat calls, and burnsGas heat with no draw.
 	offAtUnit, burnsGas bool
+	// modulates makes it an inverter. Within its cap, that draws what the house loses, and 1.2 kW more for each degree that it lacks.
+	modulates bool
 	// misreport, unless nil, alters each of its reports.
 	misreport func(*protocol.Report)
 	// lag is how long a plan takes to reach it, and onItsWay those that have yet to.
@@ -192,6 +194,10 @@ func (h *home) live(timer protocol.Millis) {
 		if heat = cop * pump.KW(); !h.burnsGas {
 			h.power = cmp.Or(h.strips, pump)
 		}
+	}
+	if h.modulates {
+		h.power = max(0, min(pump, h.heater.Demand().Limit, protocol.Watts(1000*lossKW*(21-outdoor)/cop+1200*(21-h.indoor))))
+		heat = cop * h.power.KW()
 	}
 	h.indoor += (heat - lossKW*(h.indoor-outdoor)) * hours / capacityKWh
 	h.drawn += float64(h.power) * hours
