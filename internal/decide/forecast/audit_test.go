@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"math"
 	"fmt"
 	"slices"
 	"testing"
@@ -90,5 +91,33 @@ func TestAHeldHouseMayLoseAllItsOwnFreeHeatAndFourDegreesMore(t *testing.T) {
 		if got := y.freeHeat(); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
+	}
+}
+
+// The longer outage is expected to fail: see journal/bugs/long_outage_misleads_the_audit.md.
+func TestALongOutageInARecoveryIsStillTakenForAChangeOfWeather(t *testing.T) {
+	short.Skip(t)
+	drift := func(outage int) (degrees float64) {
+		s := lightAirStreet(200)
+		s.learn(s.history())
+		s.readInSteps(50)
+		s.run(120)
+		from := s.now.Minute()
+		s.plan = &protocol.Plan{Caps: protocol.Schedule{{From: from}, {From: from + 120, Watts: protocol.Free}}}
+		s.run(150)
+		s.powerCut(outage)
+		for range 4 {
+			s.run(30)
+			degrees = max(degrees, math.Abs(float64(s.Outlook("F", s.now).Colder)/100))
+		}
+		t.Logf("after an outage of %d minutes, the weather is up to %.1f °C out", outage, degrees)
+		return degrees
+	}
+	const tolerated = 2
+	if drift(20) > tolerated {
+		t.Error("a short outage misleads the audit too")
+	}
+	if drift(45) <= tolerated {
+		t.Error("a long outage no longer misleads the audit: require that, and close the bug")
 	}
 }
