@@ -52,7 +52,11 @@ timeline:
 - {at: d1 16:01, do: protect, limit_kw_per_home: 2.25}
 `)
 		s.Seed = seed
-		requireAsRecorded(t, s, append(guardsBut("scope_limit"), scopePeakPct)...)
+		result := requireAsRecorded(t, s, append(guardsBut("scope_limit"), scopePeakPct)...)
+		// Keeping the limit is expected to fail: see journal/bugs/limit_in_a_cut_makes_new_peak.md.
+		if *seeds == 0 && *result.ScopePeakPct <= 100 {
+			t.Error("the limit is kept: try twenty seeds, and close the bug if they pass scope_limit")
+		}
 	})
 }
 

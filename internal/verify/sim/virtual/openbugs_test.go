@@ -48,3 +48,23 @@ func TestAnUntidyGridStillComesNearItsGuards(t *testing.T) {
 	s := load(t, "untidy", scenario.Options{Scale: 0.005})
 	requireMeansAsRecorded(t, firstSeeds(s, 3), append(guardsBut("added_overload"), guard("added_overload").stillOver(0.4))...)
 }
+
+// Expected to fail: see journal/bugs/timed_recovery_overloads_a_few_transformers.md. These are the first 40 transformers of the seed that showed it.
+func TestARecoveryFromTimedHoldsStillOverloadsATransformer(t *testing.T) {
+	t.Parallel()
+	requireAsRecorded(t, parse(t, `
+extends: real-homes-timed.yaml
+seed: 8812
+run: {end: d2 01:00}
+grid: {feeders: [{name: birch, home_mix: real, transformers: [{count: 40, kva: 50, homes_each: 20}]}]}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
+`), overloaded.stillOver(0))
+}
+
+// Expected to fail: see journal/bugs/ceiling_above_the_true_peak.md.
+func TestARecoveryOfInvertersBehindHubsStillRunsAboveTheTruePeak(t *testing.T) {
+	t.Parallel()
+	s := must[*scenario.Scenario](t)(scenario.Load("testdata/inverters-behind-hubs.yaml", scenario.Options{}))
+	requireAsRecorded(t, s, peakPct.stillOver(101))
+}
