@@ -11,6 +11,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
+- [A recovery can run for hours under a ceiling that is above the true peak](ceiling_above_the_true_peak.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
 - [A hub that dies in a cut ends a battery's lasting limit](dead_hub_erases_owners_limit.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
@@ -45,6 +46,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Links that were lost after a call made a new peak](links_lost_between_waves.md)
 - [Behind a hub, a heat pump that locks out in a turn passes its cap](lockout_behind_hub_passes_its_turn.md)
 - [A long echo of a lost order passes for an override](long_echo_is_an_override.md)
+- [After a long outage in a recovery, the audit finds a change of weather that is not there](long_outage_misleads_the_audit.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
 - [A lowered ask keeps every home](lowered_ask_keeps_every_home.md)
 - [After an upgrade from 982751f3, a feeder's provisional rows can add up to a few watt-hours too much](moved_homes_provisional_rows_add_up_high.md)
@@ -61,7 +63,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel held preheated homes for hours, with room to spare](preheated_homes_held_with_room_to_spare.md)
 - [Preheated homes that read in whole degrees are underreported](preheated_whole_degree_homes_underreported.md)
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
-- [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
 - [Days with two peaks, and two other scenarios, fail guards](second_peak_misses_its_guards.md)
@@ -79,8 +80,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A timed limit that has run out starts again after a cut](timed_battery_limit_starts_again.md)
 - [In deep cold, timed holds are reported 5 to 9% low](timed_inverters_in_deep_cold_reported_low.md)
 - [A recovery from timed holds can overload three or four transformers in 100](timed_recovery_overloads_a_few_transformers.md)
-- [Two calls in the order of their cuts can make a new peak](two_calls_in_order_make_a_peak.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
+- [A timed thermostat that a new owner has not heard can be booked caps](unheard_timed_thermostat_is_booked_caps.md)
 - [One wave of plans can book a new peak that only the next wave mends](waves_book_a_peak.md)
 - [Another transformer's meter, or its history, adds false headroom until it is named](wrong_meter_adds_headroom_until_named.md)
 - [Meters that are all wrong alike scale sound devices' watts](wrong_meters_scale_sound_devices.md)
@@ -1318,5 +1319,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In deep cold, heat pumps behind hubs can add overload](deep_cold_behind_hubs_adds_overload.md)
 - [The ledger, events, protection and the judge each have a no-event peak](four_no_event_peaks.md)
 - [A home's record seemed to differ between servers](homes_record_seemed_to_differ_by_server.md)
+- [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [A small fleet's cut is reported 9 to 12% above its twins](small_fleet_reported_above_its_twins.md)
+- [Two calls in the order of their cuts can make a new peak](two_calls_in_order_make_a_peak.md)
 - [A timed hold that cannot be reached can take a room under 12 °C](unreachable_hold_passes_lowest_floor.md)

@@ -16,3 +16,4 @@
 - **No effect, on seed 109:** Letting first plans aim deeper than their promise, and not letting neighbours stand in for a heat pump's draw.
 - **What binds:** Every link is down all night, so nothing can be made up. 46% of devices have a plan, and all that can be held is already off in the last quarter hour. 55% would need a promise of about 0.85.
 - **Homes give no less:** At 8bdf1947, seeds 3 and 501 give 0.441 and 0.472 firm kW a home. Only the promise has grown.
+- **Test:** `TestGuardsHoldInEveryKindOfScenario` in internal/verify/sim/virtual holds it to its record, and `TestRecordedFailuresAreTheDocumentedOnes` fails once that passes

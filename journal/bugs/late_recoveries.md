@@ -10,4 +10,4 @@
   - `untidy`: the wind is learned hours after the peak that it raised, and that peak is not revised. The feeder recovers at 92 to 97% of its true peak, and leaves the rest unused. Holding homes again, and restarting them without delay, each left it at 360 to 379 minutes.
   - `derated`: the debt was sized for a limit that is gone. Freeing homes later and faster took the time over the limit from 119% of the twins' only to 110%, and recovery from 339 minutes to 395.
 - **Fix:** See ../last-homes-on-a-tight-transformer.md. `untidy` ends with 6.6% of homes cold, where it had about 8%.
-- **Test:** `TestGuardsHoldInEveryKindOfScenario` in internal/verify/sim/virtual, and `TestAScaleForUnderstatedWattsIsNotAppliedToTheNameplate` in internal/decide/forecast
+- **Test:** `TestGuardsHoldInEveryKindOfScenario` in internal/verify/sim/virtual holds `derated` to its record, and `TestRecordedFailuresAreTheDocumentedOnes` fails once that passes. The other two pass on their own seeds, so no test shows them. For `low-watts` there is `TestAScaleForUnderstatedWattsIsNotAppliedToTheNameplate` in internal/decide/forecast

@@ -1,6 +1,6 @@
 # A feeder's limit that came during a cut made a higher peak than no limit
 
-- **Status:** open: the new peak is fixed, but the limit is still passed by about 4%
+- **Status:** open: the new peak is fixed, but the limit is still passed by 2 to 5%
 - **Found by:** giving an order with a limit an hour into a cut
 - **How it showed:** The load kept the limit for six hours, and then jumped to 122% of it, and 111% of the no-event peak. With no limit, every guard passed.
 - **Cause:** The limit became the recovery's ceiling, though it left no room to repay the cut. Homes stayed cold until their recovery fell due, and then all had to run.
@@ -18,4 +18,4 @@
 
   That search had a fault of its own. It restored the round's guide, and with it wiped what the feeder could repay, while the simulation still took that as worked out. So every home was allowed no debt, and got turns through the cut's last hour.
   On 1,000 homes the firm cut was 0.29 kW a home of 0.9 promised, and is now 0.94, with recovery in 271 minutes for 243.
-- **Test:** `TestALimitThatComesDuringACutMakesNoNewPeak` in internal/verify/sim/virtual allows 6%. `TestALimitThatComesDuringACutLeavesItsPromise` is for the second fault
+- **Test:** `TestALimitThatComesDuringACutMakesNoNewPeak` in internal/verify/sim/virtual allows 6%, and expects the limit to be passed. Its seed now reaches 102.3 and 102.5% on two deals, which is within the guard's 3%. The four seeds above were not played again. `TestALimitThatComesDuringACutLeavesItsPromise` is for the second fault
