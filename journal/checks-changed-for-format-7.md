@@ -218,3 +218,5 @@ Every changed line of a test, the judge and the records was read. No bugs were p
 | The check after bookings | As its author says above. Its longer look for the no-event peak can only lower what it reports, and the judge's own `feeder_rebound` is as it was | Sound |
 | A small event's make-up, light houses on timed holds, a stale OpenADR bridge, seed 61 | Each expected failure became an ordinary test, at the limit that it named | As strict |
 | A shard that runs out of time | Its feeders are slower, so that one still misses the later deadline | As strict |
+
+`TestALimitThatComesDuringACutMakesNoNewPeak` keeps all its bounds, and now also fails once its seed keeps the limit, so that the open bug is closed then.

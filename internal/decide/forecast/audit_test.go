@@ -1,8 +1,8 @@
 package forecast
 
 import (
-	"math"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
