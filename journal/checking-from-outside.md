@@ -176,3 +176,20 @@ A release now succeeds only once its shard has it. Sending such calls through a 
 
 A checker in Python, from outside the project, had rules that this one lacked. Those on amendments, shapes, repeats' answers, expected revisions, outstanding homes, settlement rows and notices are now here, in the manual's present terms. Two of its stale rules were dropped: a notice's account, and that no ended event is booked, which the manual now allows for a home that joins a recovery.
 Its rules on roles, delayed edits, revocations and ratings were not brought over.
+
+### On the final code
+
+Both runs were of 2a84f1a9, once each, on five cores of a machine whose load was 60 to 100. The winter kept the seed on which it had failed before.
+
+| Run | Faults | Result |
+|---|---|---|
+| `go run ./acceptance` | 67, with a forced gate | **Pass.** 420 of 481 holds were acknowledged. The holdout said 507 ± 41 kWh for a true 531. After the faults, a target of 233 kW got 228 |
+| `-winter -seed 104` | 71 | **Fails** `programmes`: no statement could be issued within 24 hours. Every other group holds |
+
+So the driver's clock, the holdout after a forced gate and the live feed's old targets, which had all been mended, did not come back. The caps for a timed thermostat were not mended.
+
+**The winter's failure is the product's,** and [is open](bugs/sparse_reports_are_misjudged.md). It came in both full winters, in different regions. Each time exactly one device was named `coarse_counter`, and it was in the region whose event was not final. I first suspected workers, an unproven gap, and hubs that had lost their clocks. The check was left as it is, since the manual makes rows final once every device has reported. So the statement's rules have not run on a full winter of this code. They passed on 25cb5aa9 in a winter that was cut down to 400 homes to trace this, whose limits were too small to hold.
+
+**The earlier winter also missed a promise,** which the last did not. All servers were down for 40 minutes early in the third peak, and its worst quarter hour gave 764 kW of 900. The cut began at 1,300, and sank in its last hour. In the last winter they were down for its last 38 minutes instead, and it gave 844. That was not traced, and [is open too](bugs/late_in_a_morning_peak_the_cut_sinks.md). In the earlier one, 70 sound devices of that region ended set aside, which may be part of it.
+
+Before the last changes, a short `-restore` passed on seed 105, and `-upgrade-from` 5446114d with 5 ms of delay on seed 106. `-hubs` and `-profile` were not run.

@@ -41,6 +41,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Homes that are enrolled after a call keep generous first plans for too long](late_homes_first_plans_trimmed_late.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
+- [After the servers have been down, a morning peak's cut can sink under its promise](late_in_a_morning_peak_the_cut_sinks.md)
 - [A light ask of homes with baseboards strays both ways](light_ask_of_baseboards_strays.md)
 - [A feeder's limit that came during a cut made a higher peak than no limit](limit_in_a_cut_makes_new_peak.md)
 - [Links that were lost after a call made a new peak](links_lost_between_waves.md)
@@ -71,6 +72,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
+- [Sound devices that report only every few minutes are misjudged](sparse_reports_are_misjudged.md)
 - [With whole-degree thermostats, a steered cut is misreported, and can be steered short](steered_cut_of_coarse_inverters_misreported.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
 - [With strips in every home, a report is slightly high](strips_report_is_slightly_high.md)

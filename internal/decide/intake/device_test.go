@@ -13,6 +13,16 @@ func TestAFrostSettingInFahrenheitIsNotAHotRoom(t *testing.T) {
 	}
 }
 
+// This is expected to fail: see journal/bugs/sparse_reports_are_misjudged.md.
+func TestACoarseTotalThatIsReportedEveryFourMinutesStillStaysAdrift(t *testing.T) {
+	e := Energy{Drawn: Counter{Step: 150}}
+	for i := range protocol.WattHours(6 * 15) {
+		if e.Read(&protocol.Report{Drawn: 200 * i, Power: 3000}, 4*protocol.OneMinute, Rating{Most: 3000}); !e.Adrift() {
+			t.Fatal("it now passes: close that part of the bug, and take it out of docs/known-issues.md")
+		}
+	}
+}
+
 func TestACoarseTotalIsAdriftFromASilenceUntilItMoves(t *testing.T) {
 	e, rating := Energy{Drawn: Counter{Step: 1500}}, Rating{Most: 3000}
 	for _, c := range []struct {
