@@ -6,7 +6,7 @@ result = json.load(open(sys.argv[1] + "/result.json"))
 print("violations", sum(result["violations"].values()))
 for e in result["events"]:
     print(e["event"], e["status"], *("%s %.3g" % (name, e[key]) for name, key in (
-        ("kW", "admitted_kw_per_home"), ("answer", "answer_s"), ("first", "armed_p99_s_without_later_joiners"), ("all", "armed_p99_s")) if e.get(key) is not None))
+        ("kW", "admitted_kw_per_home"), ("answer", "answer_s"), ("first", "first_armed_p99_s"), ("all", "armed_p99_s")) if e.get(key) is not None))
 if os.path.exists(sys.argv[1] + "/bench.json"):
     bench = json.load(open(sys.argv[1] + "/bench.json"))
     for f in bench["figures"]:

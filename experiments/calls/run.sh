@@ -7,8 +7,7 @@ drill=$1 scenario=$2
 case $drill in
 targets) play bench --server-cpus 0-19 --until 'd1 16:47:50' ;;
 lost-site) play bench --server-cpus 0-19 --until 'd1 16:46:10' ;;
-2-workers) play run --mode live --scale 0.33 --server-cpus 0-9 --worker-cpus 10-12 --worker-cpus 13-15 ;;
-4-workers) play run --mode live --scale 0.33 --server-cpus 0-9 --worker-cpus 10-12 --worker-cpus 13-15 --worker-cpus 16-18 --worker-cpus 19-21 ;;
+?-workers) play run --mode live --scale 0.25 --server-cpus 0-9 --worker-cpus={10-11,12-13,14-15} $([ "$drill" = 6-workers ] && echo --worker-cpus={16-17,18-19,20-21}) ;;
 *) play run --mode live --server-cpus 0-19 ;;
 esac
 [ -f out/result.json ] || tail -5 log
