@@ -130,3 +130,44 @@ The machines are virtual, their processors differ, and their traffic goes throug
 With 174,000 devices behind one link that needed 3.5 s, it took 4.1 to 6.7 s in seven calls. [The journal](pacing-plans.md) compares that with no pacing.
 
 A run of 20,000 homes in 1,000 processes on one machine merged, passed `rebound sim check`, and gave 0.873 kW a home against 0.869 in virtual time.
+
+## Firm kW at 46424c50 and 42b72631
+
+`northmere`, `deep-cold` and `cold-week` are of the first commit, and the rest of the second. These means leave out the seeds that failed a guard.
+
+The other files have other homes, nights, notice and asks. Those that extend `northmere` ran at the same scale. Figures are means of those of seeds 8401 to 8405 that passed their guards, and no run had a violation. No rule was tuned on those seeds, but one was [undone](three-nights.md#the-sag-was-undone) for failing `cold-week` on them.
+
+| kW a home | Admitted | Firm | Its range | Aim: admitted; firm | Seeds that failed a guard |
+|---|---|---|---|---|---|
+| `northmere` | 1.07 | 1.16 | 1.15 to 1.17 | 1.10; 1.20 | None |
+| `notice-and-export` | 1.38 | 1.52 | 1.50 to 1.54 | 1.42; 1.52 | None |
+| `deep-cold` | 0.69 | 0.73 | 0.69 to 0.75 | 0.75; 0.80 | None |
+| `deep-cold-notice` | 0.96 | 1.04 | 1.02 to 1.06 | 1.00; 1.10 | None |
+| `all-electric` | 1.56 | 1.69 | 1.67 to 1.71 | 1.45; 1.55 | None |
+| `cold-week`, its worst peak | 1.20 | 1.26 | 1.23 to 1.28 | 1.20; 1.20 | 1 `added_overload` |
+| `two-peaks`, its worst peak | 0.80 | 0.85 | 0.77 to 0.95 | 0.80; 0.80 | None |
+| `untidy` | 0.95 | 1.00 | 0.94 to 1.04 | 0.88; 0.92 | 1 `added_overload` |
+| `real-homes` | 0.71 | 0.76 | 0.73 to 0.78 | 0.80; 0.85 | None |
+| `real-homes-cold` | 0.57 | 0.66 | 0.59 to 0.75 | 0.75; 0.85 | None |
+| `burlington` | 0.55 | 0.57 | 0.50 to 0.62 | 0.68; 0.72 | None |
+| `burlington-notice` | 1.01 | 1.03 | 1.00 to 1.05 | 1.10; 1.15 | None |
+
+| | Firm kW a home | Degree-hours of cold, a home | Hours under a plan | Added overload |
+|---|---|---|---|---|
+| `northmere`: rebound | 1.17 | 2.4 | 9.4 | 0 of 751 |
+| The rival | 0.50 | 1.6 | 4.8 | 23, which fails the guard |
+| `real-homes`: rebound | 0.76 | 3.2 | 9.2 | 2 of 270 |
+| The rival | 0.30 | 2.0 | 3.3 | 2 |
+
+So rebound gives 2.3 to 2.5 times the rival's cut. Residents have about one and a half times as much cold, and are under a plan for two to three times as long. An independent model also gives the rival 0.50 on `northmere`.
+
+## Version 0.5's calls
+
+Version 0.5 ran before each run of [version 0.6's drills](../docs/performance.md#calls). It has no drills, so it played the first two minutes of each scenario, with the scenario's own links and a call with no preview.
+
+| Version 0.5 | Cold, asked for 1.5 kW | Mild, asked for 0.8 kW |
+|---|---|---|
+| Call to answer | Refused after 23, each time | 8.9, 7.8, 7.0 |
+| Call to armed, p99, which [a cancel after 15 s lengthens](late-joiners.md) | | 17, 17, 17 |
+| A fleet-wide preview | 56, 52, 73 | 5.1, 5.1, 4.3 |
+| A server's memory a home, KiB, after that one call | 9.6, 9.4, 9.6 | 11.0, 10.9, 11.1 |

@@ -11,6 +11,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
+- [Under protection, cars can leave short after a night's cut and an outage](cars_leave_short_after_a_cut_and_an_outage.md)
 - [A recovery can run for hours under a ceiling that is above the true peak](ceiling_above_the_true_peak.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
 - [A hub that dies in a cut ends a battery's lasting limit](dead_hub_erases_owners_limit.md)
