@@ -38,6 +38,7 @@ Seeds from 31000 are calm, and those from 32000 rough.
 | 31018 | reported: E1's report was off by up to 0.070 kW a home |
 | 31019 | added_overload: 6 of 414 transformers |
 | 31025 | reported: E1's report was off by up to 0.139 kW a home; recovery: over 5% of homes were still cold 600 minutes after E1; feeder_rebound: ash reached 106.4% of its no-event peak |
+| 31027 | recovery: over 5% of homes were still cold 540 minutes after E1; recovery: over 5% of homes were still cold 475 minutes after E2; added_overload: 39 of 948 transformers |
 | 31028 | recovery: over 5% of homes were still cold 511 minutes after E1 |
 | 31032 | booked_peak: 110.8% of the ceiling of elm |
 | 31036 | added_overload: 7 of 538 transformers; feeder_rebound: elm reached 103.2% of its no-event peak |
