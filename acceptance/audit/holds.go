@@ -92,10 +92,10 @@ func (h *History) bookings(record []schema.Entry) (booked []booking) {
 }
 
 // committedBy returns the latest that an entry can have been committed. After all servers restart, answers bear the last time
-// that was known, until the time is found again. The transformer's next date then bounds them.
+// that was known, until the time is found again. Servers last knew slightly different times, so the transformer's next date beyond their tolerance bounds them.
 func (h *History) committedBy(e schema.Entry) time.Time {
-	record, next := h.transformer(e.Transformer).Record, h.Ended
-	if i := slices.IndexFunc(record, func(later schema.Entry) bool { return later.Kind != schema.EntryAction && later.At.After(e.At) }); i >= 0 {
+	record, next, alike := h.transformer(e.Transformer).Record, h.Ended, e.At.Add(h.clockTolerance())
+	if i := slices.IndexFunc(record, func(later schema.Entry) bool { return later.Kind != schema.EntryAction && later.At.After(alike) }); i >= 0 {
 		next = record[i].At
 	}
 	between := Span{e.At.Add(-h.clockTolerance()), next}

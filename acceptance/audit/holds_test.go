@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -97,6 +98,15 @@ func TestTimedHoldsAreJudgedByWhatThermostatsStored(t *testing.T) {
 		{"a cloud's OK taken for an answer", Holds, "had never stored", func(s timedSample) { s.street.Record[2].At = at(1) }},
 		{"an answer that is dated before a power cut", "", "", func(s timedSample) {
 			s.street.Record[2].At, s.Faults = at(1), []Fault{{At: at(1), What: PowerCycle}}
+		}},
+		{"the same, beside a date that another server last knew", "", "", func(s timedSample) {
+			s.street.Record[2].At, s.Faults = at(1), []Fault{{At: at(1), What: PowerCycle}}
+			again := s.street.Record[0]
+			again.At = at(1).Add(time.Second / 10)
+			s.street.Record = slices.Insert(s.street.Record, 3, again)
+		}},
+		{"a false answer long before a power cut", Holds, "had never stored", func(s timedSample) {
+			s.street.Record[2].At, s.Faults = at(1), []Fault{{At: at(50), What: PowerCycle}}
 		}},
 		{"an answer while the old hold remains", Holds, "did not count", func(s timedSample) { s.street.Record[4].At = at(32) }},
 		{"an old hold that comes back", Holds, "did not count", func(s timedSample) { s.show(false, s.long.Hold, s.thermostat.Shown[2].Holds[0]) }},
