@@ -92,16 +92,22 @@ func (h *History) bookings(record []schema.Entry) (booked []booking) {
 }
 
 // committedBy returns the latest that an entry can have been committed. After all servers restart, answers bear the last time
-// that was known, until the time is found again. Servers last knew slightly different times, so the transformer's next date beyond their tolerance bounds them.
+// that was known, until the time is found again. The transformer's next date then bounds them.
 func (h *History) committedBy(e schema.Entry) time.Time {
-	record, next, alike := h.transformer(e.Transformer).Record, h.Ended, e.At.Add(h.clockTolerance())
+	record, next, tolerance := h.transformer(e.Transformer).Record, h.Ended, h.clockTolerance()
+	restartedBy := func(until time.Time) bool {
+		return slices.ContainsFunc(h.Faults, func(f Fault) bool {
+			return Span{e.At.Add(-tolerance), until}.covers(f.At) && (strings.HasPrefix(f.What, PowerCycle) || strings.HasPrefix(f.What, ForcedGate))
+		})
+	}
+	alike := e.At
+	if restartedBy(e.At.Add(tolerance)) {
+		alike = e.At.Add(tolerance) // the times that servers last knew differ a little
+	}
 	if i := slices.IndexFunc(record, func(later schema.Entry) bool { return later.Kind != schema.EntryAction && later.At.After(alike) }); i >= 0 {
 		next = record[i].At
 	}
-	between := Span{e.At.Add(-h.clockTolerance()), next}
-	if slices.ContainsFunc(h.Faults, func(f Fault) bool {
-		return between.covers(f.At) && (strings.HasPrefix(f.What, PowerCycle) || strings.HasPrefix(f.What, ForcedGate))
-	}) {
+	if restartedBy(next) {
 		return next
 	}
 	return e.At

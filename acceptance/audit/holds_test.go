@@ -106,7 +106,10 @@ func TestTimedHoldsAreJudgedByWhatThermostatsStored(t *testing.T) {
 			s.street.Record = slices.Insert(s.street.Record, 3, again)
 		}},
 		{"a false answer long before a power cut", Holds, "had never stored", func(s timedSample) {
-			s.street.Record[2].At, s.Faults = at(1), []Fault{{At: at(50), What: PowerCycle}}
+			s.street.Record[2].At, s.Faults = at(1), []Fault{{At: at(10), What: PowerCycle}}
+			again := s.street.Record[0]
+			again.At = at(1).Add(time.Second / 10)
+			s.street.Record = slices.Insert(s.street.Record, 3, again)
 		}},
 		{"an answer while the old hold remains", Holds, "did not count", func(s timedSample) { s.street.Record[4].At = at(32) }},
 		{"an old hold that comes back", Holds, "did not count", func(s timedSample) { s.show(false, s.long.Hold, s.thermostat.Shown[2].Holds[0]) }},
