@@ -20,10 +20,10 @@ import (
 const stopAllAdvice = "stop every server and gateway and then start all on this version"
 
 func TestAServerThatIsStartedInAClusterOfAnOldLevelHarmsNothing(t *testing.T) {
-	eachOf(t, []string{format4Release, format5Release, lastRelease}, func(t *testing.T, released string) {
+	eachOf(t, []string{format4Release, format5Release, format6Release, lastRelease}, func(t *testing.T, released string) {
 		this, founder := must(os.Executable())(t), released
 		if filepath.Base(released) == lastRelease {
-			founder = releasedProgram(t, format5Release) // and that upgrade is never finished
+			founder = releasedProgram(t, format6Release) // and that upgrade is never finished
 		}
 		u := beginUpgrade(t, local.Options{Servers: 3, Binary: founder})
 		u.extendPatience()
@@ -61,7 +61,7 @@ func TestAServerThatIsStartedInAClusterOfAnOldLevelHarmsNothing(t *testing.T) {
 }
 
 func TestAnOldLevelIsRaisedWhateverCrashes(t *testing.T) {
-	eachOf(t, []string{format4Release, format5Release}, func(t *testing.T, released string) {
+	eachOf(t, []string{format4Release, format5Release, format6Release}, func(t *testing.T, released string) {
 		u := beginUpgrade(t, local.Options{Servers: 3, Binary: released})
 		before, random := u.kept(), rand.New(rand.NewPCG(1, 2))
 		for _, server := range u.Servers() {

@@ -37,11 +37,12 @@ import (
 // releasesDir names the setting that gives a directory of released programs, each named after its commit.
 const releasesDir = "REBOUND_TEST_RELEASES"
 
-// Only lastRelease can work beside this one. The two before it speak the same protocol between servers, and convertedReleases do not.
+// Only lastRelease can work beside this one. The three before it speak the same protocol between servers, and convertedReleases do not.
 const (
 	format4Release = "982751f3"
 	format5Release = "046e874a"
-	lastRelease    = "5446114d"
+	format6Release = "5446114d"
+	lastRelease    = "b74b1ce9"
 )
 
 // refusedVersion is what an earlier release says of data at today's level.
@@ -59,7 +60,7 @@ func releasedProgram(t *testing.T, commit string) string {
 }
 
 func eachRelease(t *testing.T, test func(t *testing.T, program string)) {
-	eachOf(t, append(slices.Clip(convertedReleases), format4Release, format5Release, lastRelease), test)
+	eachOf(t, append(slices.Clip(convertedReleases), format4Release, format5Release, format6Release, lastRelease), test)
 }
 
 func eachOf(t *testing.T, commits []string, test func(t *testing.T, program string)) {
@@ -327,7 +328,7 @@ func beginUpgrade(t *testing.T, options local.Options) *upgrade {
 	u.admin = u.viaEarlier(u.Servers()...)
 	u.load()
 	u.ana = must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "ana", Role: schema.RoleOperator}))(t).Token
-	hasStatements := slices.Contains([]string{format5Release, lastRelease}, filepath.Base(options.Binary))
+	hasStatements := slices.Contains([]string{format5Release, format6Release, lastRelease}, filepath.Base(options.Binary))
 	if hasStatements {
 		u.beginProgramme()
 	}

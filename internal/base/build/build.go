@@ -13,7 +13,7 @@ import (
 )
 
 // release counts them from the first.
-const release = 8
+const release = 9
 
 // Build is what a node tells others of its program. A node of format 4 tells no Format.
 type Build struct {

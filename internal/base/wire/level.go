@@ -21,12 +21,14 @@ const (
 	Format5 Level = 5
 	// Format6 corrects rules of format 5.
 	Format6 Level = 6
-	// Format7 has not been released, so its fields and rules may still change.
+	// Format7 brings permits, rolls, holdouts and leases.
 	Format7 Level = 7
+	// Format8 has not been released, so its fields and rules may still change.
+	Format8 Level = 8
 	// OldestRunning is the oldest level at which a cluster runs. Older data is raised to it before anything is served.
-	OldestRunning = Format6
+	OldestRunning = Format7
 	// CurrentFormat is the latest that this release knows, and that of a new cluster.
-	CurrentFormat = Format7
+	CurrentFormat = Format8
 
 	// oldestFormat is the first whose messages are read as they are. Later formats only add to its layouts.
 	oldestFormat = 3

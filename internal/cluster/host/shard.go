@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/edge/relay"
@@ -183,12 +182,11 @@ func (g *Shard) replace(state *shard.State) {
 	g.noteUndated()
 }
 
-// Weight implements replica.StateMachine. Below level 7 a server of the last release may be running,
-// which counts groups and would hand back what others had weighed. A shard that is on a worker is little work to lead.
+// Weight implements replica.StateMachine. A shard that is on a worker is little work to lead.
 func (g *Shard) Weight() int {
 	g.stateMu.RLock()
 	defer g.stateMu.RUnlock()
-	if !g.state.Level.Has(wire.Format7) || g.state.Lease.Holder.Worker != "" {
+	if g.state.Lease.Holder.Worker != "" {
 		return 0
 	}
 	return len(g.state.Devices)

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/control"
@@ -32,8 +31,6 @@ func (k *Coordinator) askBalances() {
 		return
 	}
 	k.askEmigrants()
-	// A server from before level 7 does not say what its report has. Replies must not read the state.
-	unmeasured := !k.state.Level.Has(wire.Format7)
 	last := k.watch
 	k.watch = watch{askedAt: now, changes: map[protocol.EventID]makeUpChange{}, shortSince: map[protocol.EventID]protocol.Instant{}, leans: map[protocol.EventID]leaning{}}
 	k.watch.corrections = map[protocol.EventID]correction{}
@@ -59,7 +56,6 @@ func (k *Coordinator) askBalances() {
 					}
 					k.watch.leans[e.Order.Event] = leaned.next(e, sum, corrected.doubt, now)
 					k.makeUp(e, sum)
-					sum.Unmeasured = sum.Unmeasured || unmeasured
 					if k.ease(e, sum) {
 						return // what the shards expect is about to change
 					}

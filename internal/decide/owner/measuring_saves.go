@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/base/patch"
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
@@ -68,9 +67,7 @@ func Inherit(state *shard.State, scan record.Scanner, loans map[int32]*Loan, now
 		section, b := state.Sections[i], &from.sections[i]
 		saved := section.Saved(now)
 		models := saved.Models
-		if state.Level.Has(wire.Format7) {
-			b.shelved = section.ShelvedTotals(now)
-		}
+		b.shelved = section.ShelvedTotals(now)
 		if b.totals = saved.Totals; saved.Kept.Links > 0 {
 			if models, b.unread = saved.Kept.Read(scan, uint32(i)); b.unread == nil {
 				b.kept = kept{saved.Kept, models}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/holdout"
 	"northmere.example/rebound/internal/decide/settle"
@@ -45,7 +44,7 @@ func (o *Owner) measured(e *shard.Event, section int32) settle.Event {
 	peak, _ := promised.Peak()
 	measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[section].Feeder, Start: e.Start, End: e.End, Admitted: narrow(peak), Promised: promised, Shed: e.Shed != ""}
 	measured.Undated, measured.Void = e.Undated, e.Void()
-	measured.Holds, measured.AskPerHome = o.state.Level.Has(wire.Format7) && !e.Denied, e.Asked()
+	measured.Holds, measured.AskPerHome = !e.Denied, e.Asked()
 	measured.Compares, measured.ActsFrom, measured.WantsMeters = e.Seed != 0, e.ActsFrom, e.Draw(section) != nil
 	if e.Shed != "" {
 		measured.Only = []string{e.Shed}
@@ -122,9 +121,6 @@ func (r roll) Facts(slot grid.Slot) settle.Facts {
 	}
 	if d.LostUntil != 0 && !facts.Unsure {
 		facts.SentBack = settle.SentBack(d.SentBack)
-		if !r.state.Level.Has(wire.Format7) { // it is not written down
-			facts.SentBack = settle.SentBack(r.state.SentBackOf(r.lastPlan(slot)))
-		}
 	}
 	if d.Standing == shard.Leaving && !facts.Undated {
 		facts.Retired = cmp.Or(d.Retired, r.now)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/grid"
@@ -173,9 +172,6 @@ func (o *Owner) stillFits(account *ledger.Account, plan *protocol.Plan) bool {
 
 // fixed reports whether a planner must take a device's plan as given: it is not known, or the device is on its way out.
 func (o *Owner) fixed(slot grid.Slot) bool {
-	if !o.state.Level.Has(wire.Format7) && o.models.Latest(slot).Abilities.Has(protocol.Timed) {
-		return true // no hold can be booked yet
-	}
 	return o.state.Devices[slot].UnsureUntil > o.now.Minute() || o.leaving(slot) || o.state.OverriddenBeside(slot, o.now.Minute())
 }
 

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/model/grid"
@@ -187,7 +186,7 @@ func (b *Backend) holderOf(status replica.Status, id grid.Shard) (_ replica.Serv
 	holder, epoch := b.Host.Shard(id).Lease()
 	group := status.Groups[id]
 	switch {
-	case epoch == 0 && b.Host.Level().Has(wire.Format7) && !b.Host.Ready(): // it may have yet to apply the lease
+	case epoch == 0 && !b.Host.Ready(): // it may have yet to apply the lease
 		return 0, group.Term
 	case epoch == 0:
 		return group.Leader, group.Term

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
@@ -17,9 +16,6 @@ import (
 func (b *Backend) ProtectionResult(ctx context.Context, id int, query schema.ProtectionResultQuery) (result schema.ProtectionResult, err error) {
 	var order protection.Order
 	reach, err := read(ctx, b, func(s *control.State) (reach control.Reach, err error) {
-		if err := s.Allows(wire.Format7, "the result of protection"); err != nil {
-			return reach, err
-		}
 		result.Order, err = s.Protection(protection.ID(id), b.Host.Clock.Now())
 		if err == nil {
 			order, reach, err = s.ProtectionOrder(protection.ID(id))

@@ -152,7 +152,7 @@ func TestBadDataIsRefused(t *testing.T) {
 		"nothing":                  {"", wire.ErrCorrupt},
 		"format 1":                 {"\x02\x00", wire.ErrCorrupt},
 		"format 2":                 {"\x04\x00", wire.ErrCorrupt},
-		"format 8":                 {"\x08\x08", wire.ErrNewer},
+		"format 9":                 {"\x08\x09", wire.ErrNewer},
 		"an unknown kind":          {stamp + "\xa2\x01\x02\x1a\x00", wire.ErrNewer},
 		"field 0":                  {stamp + "\x00\x00", wire.ErrCorrupt},
 		"a cut number":             {stamp + "\x10\x80", wire.ErrCorrupt},

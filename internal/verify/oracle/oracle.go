@@ -25,10 +25,10 @@ import (
 
 const (
 	// Commit is the last release, and Level its format.
-	Commit = "5446114d"
-	Level  = wire.Format6
+	Commit = "b74b1ce9"
+	Level  = wire.Format7
 	// StoredCases is their file, from this package's folder.
-	StoredCases = "testdata/format6-cases.gob.gz"
+	StoredCases = "testdata/format7-cases.gob.gz"
 	// ReleasesDir names the setting that gives the folder which .ci/releases has filled.
 	ReleasesDir = "REBOUND_TEST_RELEASES"
 )

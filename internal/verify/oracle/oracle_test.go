@@ -26,10 +26,11 @@ var (
 
 const advice = "A released entry must not change its meaning. Keep the old rule, and take the new one only at a later level: see docs/messages.md."
 
-// These have the verdicts of 982751f3 and 046e874a, whose logs are still replayed at their own levels.
+// These have the verdicts of 982751f3, 046e874a and 5446114d, whose logs are still replayed at their own levels.
 const (
 	format4Cases = "testdata/format4-cases.gob.gz"
 	format5Cases = "testdata/format5-cases.gob.gz"
+	format6Cases = "testdata/format6-cases.gob.gz"
 )
 
 func stored(t *testing.T, file string) []*replay.Case {
@@ -72,7 +73,7 @@ func TestStoredCasesGiveWhatTheReleaseGave(t *testing.T) {
 	t.Parallel()
 	var today replay.Replayer
 	report := reporter(t)
-	for i, c := range slices.Concat(stored(t, oracle.StoredCases), stored(t, format5Cases), stored(t, format4Cases)) {
+	for i, c := range slices.Concat(stored(t, oracle.StoredCases), stored(t, format6Cases), stored(t, format5Cases), stored(t, format4Cases)) {
 		if today.Run(c).Digest == c.Digest {
 			report(i, oracle.Leak(&today, c))
 			continue

@@ -14,7 +14,7 @@ import (
 func RunUpgrades(seed uint64, options *Options) (Result, error) {
 	return run(seed, options, func(s *simulation) {
 		f := newFleet(s, ordersScenario)
-		f.watch, f.foundLevel = newInForce(f), wire.Format6
+		f.watch, f.foundLevel = newInForce(f), wire.OldestRunning
 		s.after(s.between(10*second, outagesFor), func() { f.office.submit("the raising of the level", raiseLevel, must) })
 		f.takeOrders(upgraded{f})
 	})

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"syscall"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/model/grid"
@@ -41,12 +40,10 @@ func (c *crew) hire() {
 	for i := range cmp.Or(c.spared, pick(c.simulation, 1, 2, 2, 3, 5)) {
 		m := &machine{simulation: c.simulation, name: fmt.Sprint("w", i+1), address: fmt.Sprint("w", i+1)}
 		c.hired = append(c.hired, m)
-		if c.foundLevel != wire.Format6 {
-			c.office.insist("an invitation", func(ctx context.Context, b *backend.Backend) error {
-				_, err := b.Host.Submit(ctx, control.Command{Change: &control.InviteNode{Name: m.name, Worker: true}})
-				return err
-			})
-		}
+		c.office.insist("an invitation", func(ctx context.Context, b *backend.Backend) error {
+			_, err := b.Host.Submit(ctx, control.Command{Change: &control.InviteNode{Name: m.name, Worker: true}})
+			return err
+		})
 		c.boot(m)
 	}
 	kinds := c.someOf(0.3, []func(){c.kill, c.pause, c.cutOff, c.stop, c.drain, c.move, c.spoil})
