@@ -69,10 +69,14 @@ func expectOnly(t *testing.T, list string, listed, wanted []string) {
 const siblingLink = `\]\(([\w-]+\.md)\)`
 
 // A bug's own file says whether it is open.
-func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
-	open := slices.DeleteFunc(entries("journal/bugs"), func(name string) bool {
+func openBugs(t *testing.T) []string {
+	return slices.DeleteFunc(entries("journal/bugs"), func(name string) bool {
 		return !strings.Contains(read(t, "journal/bugs/"+name), "**Status:** open")
 	})
+}
+
+func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
+	open := openBugs(t)
 	expectOnly(t, "docs/known-issues.md", matches(`journal/bugs/([\w-]+\.md)`, read(t, "docs/known-issues.md")), open)
 	expectOnly(t, `"Open" in journal/bugs/README.md`, matches(siblingLink, section(read(t, "journal/bugs/README.md"), "Open")), open)
 }
