@@ -8,6 +8,14 @@ import (
 	"northmere.example/rebound/internal/state/shard"
 )
 
+// A worker of the last release compares these with its own.
+func TestOutcomesAreThoseOfTheLastRelease(t *testing.T) {
+	result := &shard.Result{Refused: []shard.Refusal{{Transformer: 3}, {Transformer: 40}}, Devices: []grid.Slot{7, 900}}
+	if got := outcomeOf(result); got != 0x25ab3095c13ec628 {
+		t.Errorf("it is %#x", got)
+	}
+}
+
 func TestOutcomesDifferIfOtherPartsAreRefused(t *testing.T) {
 	seen := map[uint64]int{}
 	for i, result := range []*shard.Result{

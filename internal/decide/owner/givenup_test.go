@@ -55,7 +55,7 @@ func (r *rig) plansSent() (n int) {
 }
 
 func frozenOrNot(t *testing.T, test func(t *testing.T, r *rig, obstruct func())) {
-	for _, name := range []string{"healthy", "frozen", "frozen at format 6", "upgraded after one wave"} {
+	for _, name := range []string{"healthy", "frozen", "frozen in an upgrade", "upgraded after one wave"} {
 		t.Run(name, func(t *testing.T) {
 			r := newTown(t)
 			test(t, r, func() { obstacles[name](r) })

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -285,7 +284,7 @@ func (x *mix) draft() shard.Order {
 func (x *mix) book(order shard.Order) commitment.Watts {
 	x.lastID++
 	order.Event, order.Revision, order.Generation = x.lastID, 1, x.generation
-	if x.pool != 0 && order.Shed == "" && x.lastID%4 != 0 && x.state.Level.Has(wire.Format7) {
+	if x.pool != 0 && order.Shed == "" && x.lastID%4 != 0 {
 		order.Seed, order.Homes = uint64(x.lastID), x.pool
 	}
 	reply := x.ask(owner.Request{Reserve: &order})

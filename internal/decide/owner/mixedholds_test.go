@@ -63,7 +63,7 @@ type holdWatch struct {
 
 func (w *holdWatch) play() {
 	if w.dice.IntN(3) == 0 {
-		w.state.Level, w.follower.Level = wire.Format6, wire.Format6
+		w.state.Level, w.follower.Level = wire.OldestRunning, wire.OldestRunning
 	}
 	thawed := func(act func()) func() {
 		return func() {

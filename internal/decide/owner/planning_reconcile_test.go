@@ -69,8 +69,8 @@ func (r *rig) outstanding(query schema.OutstandingQuery) schema.Outstanding {
 var obstacles = map[string]func(*rig){
 	"healthy": func(*rig) {},
 	"frozen":  func(r *rig) { r.change(&shard.Freeze{Frozen: true}) },
-	"frozen at format 6": func(r *rig) {
-		r.state.Level, r.follower.Level = wire.Format6, wire.Format6
+	"frozen in an upgrade": func(r *rig) {
+		r.state.Level, r.follower.Level = wire.OldestRunning, wire.OldestRunning
 		r.change(&shard.Freeze{Frozen: true})
 	},
 	"upgraded after one wave": func(r *rig) { r.state.Level, r.follower.Level, r.upgradesAfterAWave = wire.Format6, wire.Format6, true },

@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 )
@@ -35,9 +37,9 @@ func (c *Case) Blanks() (state, command wire.Message) {
 
 // Outcome is what comes of a case.
 type Outcome struct {
-	// Digest covers the snapshot after each entry, and every change to the rows.
+	// Digest covers the snapshot after each entry, every change to the rows, and what workers compare of each result.
 	Digest [8]byte
-	// State is the last snapshot, and Rows describes those changes.
+	// State is the last snapshot, and Rows describes those changes and results.
 	State, Rows []byte
 	// Crash, unless empty, is why no server could get through the case.
 	Crash string
@@ -55,6 +57,25 @@ func (o *Outcome) DeleteRange(from, until []byte) {
 type Replayer struct {
 	// Host has the state that the last case left, in its control group or in shard 1.
 	Host *host.Host
+	// results describes those of the running case.
+	results []byte
+}
+
+// noteResult describes what a worker compares with its server's result. If they differ, it gives up its shard. There are no workers below level 7.
+func (r *Replayer) noteResult(_ grid.Shard, state *shard.State, result *shard.Result) {
+	if !state.Level.Has(wire.Format7) {
+		return
+	}
+	if result.Err != nil {
+		r.results = append(r.results, "refused\n"...)
+		return
+	}
+	var refused []int
+	for _, part := range result.Refused {
+		refused = append(refused, int(part.Transformer))
+	}
+	slices.Sort(refused)
+	r.results = fmt.Appendf(r.results, "refused transformers %v, changed devices %v\n", refused, slices.Sorted(slices.Values(result.Devices)))
 }
 
 // Run applies a case.
@@ -65,7 +86,7 @@ func (r *Replayer) Run(c *Case) (o Outcome) {
 		}
 	}()
 	if r.Host == nil {
-		r.Host = host.New(host.Surroundings{Shards: 1, Scheduler: sched.Machine{}, Log: slog.New(slog.DiscardHandler)})
+		r.Host = host.New(host.Surroundings{Shards: 1, Scheduler: sched.Machine{}, Log: slog.New(slog.DiscardHandler), ShardApplied: r.noteResult})
 	}
 	machine := r.Host.Machines()[1]
 	if c.Control {
@@ -75,6 +96,7 @@ func (r *Replayer) Run(c *Case) (o Outcome) {
 		return Outcome{Crash: err.Error()}
 	}
 	sum := sha256.New()
+	r.results = r.results[:0]
 	for _, e := range c.Entries {
 		machine.Apply(e, &o)
 		o.State = o.State[:0]
@@ -84,6 +106,7 @@ func (r *Replayer) Run(c *Case) (o Outcome) {
 		})
 		sum.Write(o.State)
 	}
+	o.Rows = append(o.Rows, r.results...)
 	sum.Write(o.Rows)
 	copy(o.Digest[:], sum.Sum(nil))
 	return o
