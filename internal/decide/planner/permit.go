@@ -34,6 +34,14 @@ func (d *Device) terms(now protocol.Minute) allocate.Terms {
 	return terms
 }
 
+// awaitsRebooking reports whether a device's plan needs a successor, even one that is the same in all but its version. Replicas cannot
+// tell which of two cuts a hold is for, so only a planner's booking shows that the hold is not for the one that was given up.
+func (d *Device) awaitsRebooking() bool {
+	return d.Outdated && slices.ContainsFunc(d.Permit.GivenUp, func(g permit.GivenUp) bool {
+		return g.Outdates(d.Replaced.Version) && (!g.Replanned || slices.ContainsFunc(d.Permit.CutsOf(d.Replaced), g.Overlaps))
+	})
+}
+
 // mayCut returns the only cuts that a RecoverOnly device may be held for: what stands of those that its plan has.
 func (d *Device) mayCut() []commitment.Span {
 	if d.Replaced == nil {
@@ -226,7 +234,6 @@ func (r *round) unclaimed(s *served) (steps allocate.Steps) {
 
 // confine keeps a wish within what may be added to an old plan for recovery alone. The simulation has done that only to the nearest step.
 func confine(w *compile.Wish, old *protocol.Plan, m *allocate.Terms, now protocol.Minute) {
-	w.Again = slices.ContainsFunc(m.MayCut, func(cut commitment.Span) bool { return slices.ContainsFunc(m.GivenUp, cut.Overlaps) })
 	plan := w.Plan
 	plan.Events, plan.CutEnd = old.Events, min(plan.CutEnd, old.CutEnd)
 	if next := old.Caps.Index(now) + 1; old.CutEnd > now && old.Caps.At(now) == protocol.Free && next < len(old.Caps) {

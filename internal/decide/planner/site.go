@@ -256,7 +256,7 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 			}
 			r.keepWarm(plan, m)
 			wish := compile.Wish{Account: m.account, Slot: s.view.Ledger.Accounts[m.account].Slot, Plan: plan, Near: s.servedBy(i).near, Slack: slack, First: r.First, Urgent: urgent}
-			wish.Needed, wish.Lingers = m.stale, s.lingers(i, plan)
+			wish.Needed, wish.Again, wish.Lingers = m.stale, m.again, s.lingers(i, plan)
 			if !u.Excluded {
 				wish.For, wish.StandsBy = s.servedBy(i).standing, standsByBeside(r.orders, plan, r.now.Minute())
 			}
