@@ -25,7 +25,7 @@ func releasedAt(t *testing.T, format string) Dir {
 }
 
 func TestAReleasedFolderOpensInMidCutAndOutlastsDamage(t *testing.T) {
-	for _, format := range []string{"format5", "format6"} {
+	for _, format := range []string{"format5", "format6", "format7"} {
 		t.Run(format, func(t *testing.T) { opensAndOutlastsDamage(t, releasedAt(t, format)) })
 	}
 }

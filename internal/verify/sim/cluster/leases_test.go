@@ -4,21 +4,20 @@ import (
 	"slices"
 	"testing"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/verify/short"
 )
 
 // tellOfFleet plays a script on the small fleet in its evening, with no other fault. The run must then end as any other does.
-func tellOfFleet(t *testing.T, seed uint64, level wire.Level, script func(*fleet)) {
+func tellOfFleet(t *testing.T, seed uint64, script func(*fleet)) {
 	t.Helper()
-	tellOfCrew(t, seed, level, 0, script)
+	tellOfCrew(t, seed, 0, script)
 }
 
-func tellOfCrew(t *testing.T, seed uint64, level wire.Level, workers int, script func(*fleet)) {
+func tellOfCrew(t *testing.T, seed uint64, workers int, script func(*fleet)) {
 	t.Helper()
 	if _, err := run(seed, nil, func(s *simulation) {
 		f := newFleet(s, fleetScenario)
-		f.foundLevel, f.crew.spared, s.withWorkers = level, workers, workers > 0
+		f.crew.spared, s.withWorkers = workers, workers > 0
 		s.assemble(f, 3)
 		s.faults = faults{simulation: s}
 		s.network.latency, s.network.loss, s.network.repeats, s.network.stragglers = 1, 0, 0, 0
@@ -32,7 +31,7 @@ func tellOfCrew(t *testing.T, seed uint64, level wire.Level, workers int, script
 
 func TestAnElectionMovesNoOwnerWhileMostServersAreSlow(t *testing.T) {
 	short.Skip(t)
-	tellOfFleet(t, 1, wire.Format7, func(f *fleet) {
+	tellOfFleet(t, 1, func(f *fleet) {
 		owner := f.ownerOf(1)
 		setCongested(true, f.machines...)
 		f.pass(second)
@@ -52,7 +51,7 @@ func TestAnElectionMovesNoOwnerWhileMostServersAreSlow(t *testing.T) {
 
 func TestALeaseGoesAlongWithAHandOver(t *testing.T) {
 	short.Skip(t)
-	tellOfFleet(t, 1, wire.Format7, func(f *fleet) {
+	tellOfFleet(t, 1, func(f *fleet) {
 		owner := f.ownerOf(1)
 		heir := f.processes()[(slices.Index(f.processes(), owner.process)+1)%3]
 		owner.input(func() { must(owner.core.Transfer(1, heir.id)) })
@@ -69,19 +68,22 @@ func TestALeaseAddsOneCommitToAFailover(t *testing.T) {
 		"kill": func(s *server) { s.halt(false) }, "power cut": func(s *server) { s.halt(true) }, "pause": func(s *server) { s.pause(6 * second) },
 	} {
 		const seeds, commit = 2, 25
-		mean := map[wire.Level]millis{}
-		for _, level := range []wire.Level{wire.Format6, wire.Format7} {
-			for seed := range uint64(seeds) {
-				tellOfFleet(t, seed, level, func(f *fleet) {
-					struck := f.now
-					strike(f.ownerOf(1))
-					f.runUntil(func() bool { return f.ownerOf(1) != nil })
-					mean[level] += (f.now - struck) / seeds
+		var wait millis
+		for seed := range uint64(seeds) {
+			tellOfFleet(t, seed, func(f *fleet) {
+				struck := f.ownerOf(1)
+				failed := struck.process
+				strike(struck)
+				f.runUntil(func() bool {
+					return slices.ContainsFunc(f.processes(), func(p *process) bool { return p != failed && p.watched[1].leading })
 				})
-			}
+				elected := f.now
+				f.runUntil(func() bool { return f.ownerOf(1) != nil })
+				wait += (f.now - elected) / seeds
+			})
 		}
-		if t.Log(name, mean); mean[wire.Format7] > mean[wire.Format6]+commit+50 { // and a tick, which is luck
-			t.Errorf("after a %s a shard waits %d ms for an owner, against %d with no lease", name, mean[wire.Format7], mean[wire.Format6])
+		if t.Log(name, wait); wait > commit+50 { // and a tick, which is luck
+			t.Errorf("after a %s a shard that has a leader waits %d ms for an owner", name, wait)
 		}
 	}
 }
@@ -89,7 +91,7 @@ func TestALeaseAddsOneCommitToAFailover(t *testing.T) {
 // onWorkers plays a script once both shards are on workers that no fault strikes.
 func onWorkers(t *testing.T, script func(*fleet)) {
 	t.Helper()
-	tellOfCrew(t, 1, wire.Format7, 3, func(f *fleet) {
+	tellOfCrew(t, 1, 3, func(f *fleet) {
 		if !f.ownerOf(1).isWorker() || !f.ownerOf(2).isWorker() || f.ownerOf(1) == f.ownerOf(2) {
 			t.Fatalf("the owners are %s and %s", f.ownerOf(1).name, f.ownerOf(2).name)
 		}
