@@ -27,7 +27,9 @@ func TestASilentHomeIsPaidForTheCutThatAnAmendmentKeeps(t *testing.T) {
 		if r.run(40); failover {
 			r.failOver()
 		}
-		r.run(45)
+		r.run(15)
+		during := r.view(owner.Query{EventStatus: 2}).EventStatus
+		r.run(30)
 		r.each(func(h *home) { h.deaf, h.mute = false, false })
 		r.run(15)
 		rows, held := r.view(owner.Query{Settlement: 2}).Settlement, 0
@@ -45,6 +47,9 @@ func TestASilentHomeIsPaidForTheCutThatAnAmendmentKeeps(t *testing.T) {
 		})
 		if held == 0 {
 			t.Errorf("failover %t: no silent home made the cut", failover)
+		}
+		if after := r.view(owner.Query{EventStatus: 2}).EventStatus; during.Homes.Silent < held || during.Homes.Held < held || after.Homes.Planned != len(rows) || after.Devices.Armed != len(rows) {
+			t.Errorf("failover %t: %d silent homes made the cut and %d have rows, but it counts %+v in the cut, and %+v after it", failover, held, len(rows), during.Homes, after)
 		}
 	}
 }

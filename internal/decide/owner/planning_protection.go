@@ -78,7 +78,7 @@ func (s *section) lastCutEnd(t *shard.Transformer) (end protocol.Minute) {
 		return 0
 	}
 	for _, e := range slices.Concat(s.owner.active, s.owner.recent) {
-		if max(end, e.Start) < e.End && e.End <= s.owner.now.Minute() && slices.ContainsFunc(t.Ledger.Accounts, func(a ledger.Account) bool { return e.Armed.Has(a.Slot) }) {
+		if max(end, e.Start) < e.End && e.End <= s.owner.now.Minute() && slices.ContainsFunc(t.Ledger.Accounts, func(a ledger.Account) bool { return s.owner.state.Armed(e, a.Slot) }) {
 			end = e.End
 		}
 	}

@@ -104,7 +104,7 @@ func (o *Owner) readDevice(supposed *shard.Event, slot grid.Slot, barred bool) p
 func (o *Owner) burden(home *shard.Home) protocol.Minute {
 	var minutes protocol.Minute
 	for _, e := range o.recent {
-		if slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool { return e.Armed.Has(slot) && o.state.Devices[slot].Kind.Warms() }) {
+		if slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool { return o.state.Armed(e, slot) && o.state.Devices[slot].Kind.Warms() }) {
 			minutes += max(0, e.End-e.Start)
 		}
 	}

@@ -68,7 +68,7 @@ func (r *Reader) EventStatus(id protocol.EventID) *schema.EventStatus {
 // countEvent adds one transformer's part in an event. Once that is over, only what happened is counted, not what is.
 func (r *Reader) countEvent(e *shard.Event, t int32, live bool, status *schema.EventStatus) {
 	count := func(test func(grid.Slot) bool) int {
-		return r.owner.CountHomes(t, func(slot grid.Slot) bool { return e.Planned.Has(slot) && test(slot) })
+		return r.owner.CountHomes(t, func(slot grid.Slot) bool { return e.OnRoll(slot) && test(slot) })
 	}
 	homes, now := &status.Homes, r.owner.Now().Minute()
 	accounts := r.state.Transformers[t].Ledger.Accounts
@@ -205,7 +205,7 @@ func (r *Reader) lastHold(e *shard.Event) (last protocol.Minute) {
 // anyPlanUnknown reports whether a restore has left it open what some device in an event holds.
 func (r *Reader) anyPlanUnknown(e *shard.Event) bool {
 	for slot := range grid.Slot(len(r.state.Devices)) {
-		if e.Planned.Has(slot) && r.planUnknown(slot) {
+		if e.OnRoll(slot) && r.planUnknown(slot) {
 			return true
 		}
 	}

@@ -58,13 +58,17 @@ func (s *State) IssuedUntil(order *Order, slot grid.Slot, plan *protocol.Plan, n
 	if plan == nil {
 		return 0
 	}
-	return s.HeldUntil(order, slot, plan, s.EventsOf(slot, plan.Version), now)
+	serves := s.EventsOf(slot, plan.Version)
+	if e := s.Event(order.Event); e != nil && e.Inherited.Has(slot) && plan.Version <= s.Devices[slot].AmendedAt {
+		serves = append(slices.Clip(serves), e.Event) // it names the event that was amended
+	}
+	return s.HeldUntil(order, slot, plan, serves, now)
 }
 
 // MayHoldUntil returns until when an event holds a device, under the plan that it has or the one on its way.
 func (s *State) MayHoldUntil(e *Event, slot grid.Slot, now protocol.Minute) protocol.Minute {
 	account := s.Account(slot)
-	if account == nil || !e.Planned.Has(slot) {
+	if account == nil || !e.OnRoll(slot) {
 		return 0
 	}
 	return max(s.IssuedUntil(&e.Order, slot, account.Acknowledged(), now), s.IssuedUntil(&e.Order, slot, account.Newest(), now))
@@ -72,7 +76,7 @@ func (s *State) MayHoldUntil(e *Event, slot grid.Slot, now protocol.Minute) prot
 
 // Holds reports whether an event still holds any device.
 func (s *State) Holds(e *Event, now protocol.Minute) bool {
-	if e.PlansEnd <= now {
+	if e.PlansEnd <= now && len(e.Inherited) == 0 {
 		return false
 	}
 	for slot := range grid.Slot(len(s.Devices)) {

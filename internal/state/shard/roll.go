@@ -59,6 +59,11 @@ func (s *State) Line(e *Event, slot grid.Slot) Line {
 // OnRoll reports whether a device may make the event's cut.
 func (e *Event) OnRoll(slot grid.Slot) bool { return e.Planned.Has(slot) || e.Inherited.Has(slot) }
 
+// Armed reports whether a device has acknowledged a plan that makes an event's cut, be that one from before an amendment.
+func (s *State) Armed(e *Event, slot grid.Slot) bool {
+	return e.Armed.Has(slot) || e.Inherited.Has(slot) && s.Line(e, slot).Armed
+}
+
 // Rolls is what one transformer's booking adds to the rolls.
 type Rolls struct {
 	Joins []Join `wire:"1"`

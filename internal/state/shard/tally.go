@@ -1,10 +1,6 @@
 package shard
 
-import (
-	"slices"
-
-	"northmere.example/rebound/internal/model/grid"
-)
+import "slices"
 
 // Tally is how many homes and devices took part in an event, whatever has become of them since.
 type Tally struct {
@@ -16,23 +12,38 @@ type Tally struct {
 }
 
 // Tally counts an event's part in this shard.
-func (s *State) Tally(e *Event) Tally {
+func (s *State) Tally(e *Event) Tally { return s.tally(e, e.Inherited) }
+
+// tally counts the devices that are booked for an event, and some that it has inherited.
+func (s *State) tally(e *Event, inherited SlotSet) Tally {
 	t := e.Tally
-	if len(e.Planned) == 0 {
+	if len(e.Planned)+len(inherited) == 0 {
 		return t
 	}
 	t.DevicesPlanned, t.DevicesArmed = t.DevicesPlanned+int32(e.Planned.Len()), t.DevicesArmed+int32(e.Armed.Len())
 	for i := range s.Homes {
-		count := func(n *int32, set SlotSet) {
-			if slices.ContainsFunc(s.Homes[i].Devices, func(slot grid.Slot) bool { return e.Planned.Has(slot) && set.Has(slot) }) {
-				*n++
+		var planned, armed, overrode int32
+		for _, slot := range s.Homes[i].Devices {
+			line := Line{Armed: e.Armed.Has(slot), Overrode: e.Overrode.Has(slot)}
+			if inherited.Has(slot) {
+				counted := line
+				line = s.Line(e, slot)
+				t.DevicesPlanned, t.DevicesArmed = t.DevicesPlanned+one(!e.Planned.Has(slot)), t.DevicesArmed+one(line.Armed && !counted.Armed)
+			} else if !e.Planned.Has(slot) {
+				continue
 			}
+			planned, armed, overrode = 1, max(armed, one(line.Armed)), max(overrode, one(line.Overrode))
 		}
-		count(&t.Planned, e.Planned)
-		count(&t.Armed, e.Armed)
-		count(&t.Overriding, e.Overrode)
+		t.Planned, t.Armed, t.Overriding = t.Planned+planned, t.Armed+armed, t.Overriding+overrode
 	}
 	return t
+}
+
+func one(is bool) int32 {
+	if is {
+		return 1
+	}
+	return 0
 }
 
 // Measured returns the sections that measure an event.

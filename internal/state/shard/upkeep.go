@@ -38,7 +38,7 @@ func (s *Sweep) apply(a *applier) error {
 	kept := record.DayOf((at.Minute() - RollKept).Start())
 	for _, e := range a.Events {
 		if e.LastDay < kept && !a.countsOn(e, at.Minute()) {
-			e.Tally = a.Tally(e)
+			e.Tally = a.tally(e, nil)
 			e.Planned, e.Inherited, e.Restored, e.Armed, e.Overrode = nil, nil, nil, nil, nil
 		}
 	}
