@@ -4,6 +4,8 @@ A system operator sends a new figure every five minutes. An amendment could not 
 
 ## How a raise is admitted
 
+This choice was wrong, and [has been replaced](changes-take-turns.md).
+
 | Option | Verdict |
 |---|---|
 | Reserve and decide, as for a call | It repeats the search and books first plans before it answers. It also holds up every other call, twelve times an hour |

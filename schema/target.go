@@ -14,9 +14,9 @@ type Retarget struct {
 type Target struct {
 	From       time.Time `json:"from" doc:"The first minute that new plans can reach. The target holds from then until the cut ends, or the next one."`
 	AskedKW    float64   `json:"asked_kw"`
-	AdmittedKW float64   `json:"admitted_kw" doc:"What is promised, and steered to. It is zero in a refusal, which leaves the target as it was."`
+	AdmittedKW float64   `json:"admitted_kw" doc:"What is promised, and steered to. Some minutes may have less: see the event's promises. It is zero in a refusal, which leaves the target as it was."`
 	Decision   Decision  `json:"decision" enum:"admitted,scaled_down,refused"`
-	Reason     string    `json:"reason,omitempty" doc:"Why it was scaled down or refused."`
+	Reason     string    `json:"reason,omitempty" doc:"Why it was scaled down or refused, or that some later minutes have less."`
 }
 
 // Targets lists those that have moved the event's ask, in order.

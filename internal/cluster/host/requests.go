@@ -52,7 +52,7 @@ func (g *Shard) request(ctx context.Context, request owner.Request) (*owner.Repl
 	if err == nil {
 		err = g.host.await(ctx, open.done)
 	}
-	if err != nil && (request.Preview != nil || request.Query != nil && (request.Query.Overloads != nil || request.Query.Pickup != nil || request.Query.Needs != nil)) {
+	if err != nil && (request.Preview != nil || request.Query != nil && (request.Query.Overloads != nil || request.Query.Pickup != nil || request.Query.Needs != nil || request.Query.Rest != nil)) {
 		post(queue, func(o *owner.Owner, _ protocol.Instant) {
 			if o != nil {
 				o.Abandon(request.ID)

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -67,31 +66,6 @@ func TestAGapOfAFewMinutesMovesNoLean(t *testing.T) {
 	})
 }
 
-func TestATargetsPartsAddUpAndStayWithinReach(t *testing.T) {
-	dice := rand.New(rand.NewPCG(1, 2))
-	for range 1000 {
-		sections, move := make([]owner.SectionRest, 1+dice.IntN(8)), control.Move{Asked: commitment.Watts(1 + dice.IntN(20e6))}
-		var most commitment.Watts
-		for i := range sections {
-			s := &sections[i]
-			s.Transformer, s.Promised = string(rune('a'+i)), commitment.Watts(dice.IntN(2e6)*dice.IntN(2))
-			s.Most = s.Promised + commitment.Watts(dice.IntN(2e6)*dice.IntN(2))
-			move.Promised, most = move.Promised+s.Promised, most+s.Most
-		}
-		answer, parts := Divide(&move, sections)
-		var sum commitment.Watts
-		for _, part := range parts {
-			s, own := sections[part.Transformer[0]-'a'], commitment.Watts(part.Promised)
-			if sum += own; own > s.Most+1 || move.Raises() && own < s.Promised || !move.Raises() && own > s.Promised {
-				t.Fatalf("%+v got %d W of %+v", s, own, move)
-			}
-		}
-		if sum != answer.Admitted || sum != 0 && sum != min(move.Asked, most) || sum == 0 && (!move.Raises() || 100*most > 101*move.Promised) {
-			t.Fatalf("%+v of %d W got %+v, in parts of %d W", move, most, answer, sum)
-		}
-	}
-}
-
 func TestASmallEventKeepsItsPromiseWhenAFeederDropsOut(t *testing.T) {
 	const start, promised = protocol.Minute(30_000_000), 160_000
 	order := shard.Order{Event: 1, Start: start, End: start + 120, AskPerHome: 400}
@@ -103,13 +77,5 @@ func TestASmallEventKeepsItsPromiseWhenAFeederDropsOut(t *testing.T) {
 			t.Fatalf("it gives %d W after %d half minutes", gives, step)
 		}
 		l = l.next(task, &owner.Balance{Promised: promised, Stuck: promised / 2, Measured: gives}, 20, (start + 10).Start().Add(protocol.Millis(step)*watchEvery))
-	}
-}
-
-func TestARaiseCountsWhatASectionCanNoLongerGive(t *testing.T) {
-	sections := []owner.SectionRest{{Transformer: "a", Promised: 100e3, Most: 70e3}, {Transformer: "b", Promised: 100e3, Most: 150e3}}
-	answer, parts := Divide(&control.Move{Asked: 300e3, Promised: 200e3}, sections)
-	if want := []shard.TargetPart{{Transformer: "a", Promised: 100e3}, {Transformer: "b", Promised: 120e3}}; answer.Admitted != 220e3 || !slices.Equal(parts, want) {
-		t.Errorf("it is admitted %d W, in parts of %v", answer.Admitted, parts)
 	}
 }

@@ -20,8 +20,6 @@ type sectionCalls struct {
 	standing []standingOffer // oldest first
 	// sounded is its answer to the latest sounding, or nil.
 	sounded *sounding
-	// reaching works out one of reaches, and reachCheckedIn is when those were last compared with the section.
-	reaching       *Errand
-	reaches        []reach
-	reachCheckedIn protocol.Minute
+	// reaches has one for each running cut that has been looked at.
+	reaches []reach
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // An extension is committed before it is planned, so it cannot then be refused. One that was confirmed on a figure
-// is therefore tried just before, and its order carries what each section showed in that trial.
+// is therefore planned just before, in its turn, and its order carries what each section offered then. No other change takes those kW meanwhile.
 
 // extension is a section's offer for the minutes that an order has gained. A dry run and a booking make it alike.
 type extension struct {

@@ -283,16 +283,22 @@ func (s *section) needsSpares(e *shard.Event, wanted, capacity protocol.Watts) b
 	return holdout.Room(float64(wanted), float64(capacity))*float64(homes) < float64(len(draw.Homes)-len(draw.Core.Homes))
 }
 
-// outgrowsHoldout reports whether an event's latest target needs the homes that its call had room to leave out.
-func (s *section) outgrowsHoldout(e *shard.Event) bool {
-	if e.Target == nil {
-		return false
+// outgrowsHoldout tells whether an event's latest target needs the homes that its call had room to leave out.
+// An owner that did not answer the raise must first do some work, which is otherwise nil.
+func (s *section) outgrowsHoldout(errand *Errand, e *shard.Event) (work func(), outgrows func() bool) {
+	var part commitment.Watts
+	if draw := e.Draw(s.index); draw != nil && draw.Core != nil && e.Target != nil {
+		part, _ = e.Promised(s.index).Within(e.Target.Span).Peak()
 	}
-	part, _ := e.Promised(s.index).Within(e.Target.Span).Peak()
-	if r := s.reachOf(e.Event); r != nil {
-		return part > e.Promised(s.index).At(e.Target.From-1) && s.needsSpares(e, narrow(part), r.most)
+	if part == 0 || part <= e.Promised(s.index).At(e.Target.From-1) {
+		return nil, func() bool { return false }
 	}
-	return part > e.Promised(s.index).At(e.Target.From-1) // a new owner cannot tell
+	r := s.reachOf(e.Event)
+	if r == nil {
+		r, work = s.seekReach(errand, e, e.Target.From, nil)
+	}
+	// With most homes yet to be heard, it cannot tell. narrowHoldouts looks again.
+	return work, func() bool { return 2*r.away <= r.homes && s.needsSpares(e, narrow(part), r.most) }
 }
 
 // narrowHoldouts takes back the homes that a call had room to leave out, once its section must give more or has less to give.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // offerPatience is the longest that an offer waits for the change before it to take effect. Until then the change's old
@@ -30,10 +31,27 @@ func (s *section) callWaits() bool {
 	})
 }
 
+// turnTaken reports whether an earlier change has kW of the section that an offer made now would not see: it is reserved, or has yet to be booked.
+// Whatever adds to the section's promises waits for that. The control group voids an answer if another change has come since.
+func (s *section) turnTaken() bool {
+	return s.owner.state.ReservedFor(s.index) != 0 || s.outdated() != nil
+}
+
+// stalled returns why no section can get on with its turns, or nil.
+func (o *Owner) stalled() *schema.Error {
+	switch {
+	case o.state.Frozen:
+		return schema.Errorf(schema.Unavailable, "new plans are frozen; unfreeze them and try again")
+	case o.timeInDoubt():
+		return schema.Errorf(schema.Unavailable, "no kW can be promised while the time is not known; 'rebound cluster show' says why")
+	}
+	return nil
+}
+
 // decisionPatience outlasts the planning of any call.
 const decisionPatience = 100 * protocol.Second
 
-// calledFirst reports whether a preview should wait for a call to be decided. It would take the devices with reserved plans for out of reach.
+// calledFirst reports whether a preview should wait for a call to be decided, or a change to be booked. It would take the devices with reserved plans for out of reach, and the change's kW for free.
 func (s *section) calledFirst(askedAt protocol.Instant) bool {
-	return !s.owner.elapsed(askedAt, decisionPatience) && (s.called() || s.owner.state.ReservedFor(s.index) != 0)
+	return s.owed() != nil || !s.owner.elapsed(askedAt, decisionPatience) && (s.called() || s.owner.state.ReservedFor(s.index) != 0)
 }

@@ -23,9 +23,12 @@ func (o *Owner) Abandon(id uint64) {
 	}
 }
 
-func (o *Owner) previewRank(order *shard.Order) Rank {
-	if e := o.state.Event(order.Event); e != nil && order.End <= e.End {
+func (o *Owner) previewRank(r *Request) Rank {
+	switch e := o.state.Event(r.Preview.Event); {
+	case e != nil && r.Preview.End <= e.End:
 		return Trial
+	case e != nil && r.Quoted: // an extension waits for it
+		return Call
 	}
 	return Preview
 }
@@ -37,17 +40,25 @@ func (o *Owner) preview(r *Request, sections []*section, rank Rank) *job {
 	parts := make([]Reply, len(sections)) // added up in order, so that the sum does not depend on which is done first
 	askedAt, isCall := o.now, o.state.Event(order.Event) == nil && order.Shed == ""
 	patient := r.Estimate == nil || !r.Estimate.Rough // in a large fleet, some section is nearly always waiting for a slow link
+	e := o.state.Event(order.Event)
+	extends := e != nil && order.End > e.End
+	waits := func(s *section) bool { return isCall && s.calledFirst(askedAt) || extends && s.turnTaken() }
 	j.step = func() (bool, *Reply) {
 		done := true
 		for i, s := range sections {
 			part := &parts[i]
 			done = done && part.Offer != nil && !j.errands[i].open()
-			if part.Offer != nil || j.errands[i].open() || isCall && (s.calledFirst(askedAt) || patient && s.changing(askedAt)) {
+			switch {
+			case part.Offer != nil || j.errands[i].open():
+				continue
+			case extends && (r.Quoted || waits(s)) && o.stalled() != nil:
+				return false, &Reply{Err: o.stalled()}
+			case waits(s) || isCall && patient && s.changing(askedAt):
 				continue
 			}
 			j.errands[i] = s.start(rank, &Errand{begin: func(errand *Errand) (work, then func()) {
-				if isCall && s.calledFirst(askedAt) {
-					return nil, nil // the call has overtaken it in the queue
+				if waits(s) {
+					return nil, nil // the change has overtaken it in the queue
 				}
 				part.Offer = new(commitment.Offer)
 				return s.preview(errand, r, part)

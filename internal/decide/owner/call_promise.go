@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 
@@ -57,8 +58,7 @@ func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 		planned.Shape = scheduleOf(order.Shaped(s.askedOf(order, order.Asked(), homes)))
 	}
 	if e := o.state.Event(order.Event); e != nil && order.Target != nil {
-		part, _ := e.Promised(s.index).Within(commitment.Span{From: order.Target.From, Until: e.End}).Peak()
-		planned.Ask, planned.Shape, planned.Followed = narrow(part), nil, true
+		planned.Ask, planned.Shape, planned.Followed = narrow(s.partOfTarget(e)), nil, true
 	}
 	if e := o.state.Event(order.Event); e != nil && e.Stage == shard.Admitted && e.Commitment(s.index) != nil {
 		planned.Holdout = s.holdoutOf(e.LeftOut, e.Draw(s.index))
@@ -112,6 +112,19 @@ func setPromise(order *planner.Order, promised commitment.Profile, unanswered co
 	}
 }
 
+// promiseOf undoes setPromise.
+func promiseOf(order *planner.Order) (promised commitment.Profile) {
+	until := order.End
+	add := func(from protocol.Minute) {
+		promised, until = promised.Plus(commitment.Flat(commitment.Span{From: from, Until: until}, commitment.Watts(order.PromisedAt(from)))), min(from, until)
+	}
+	for _, step := range slices.Backward(order.Earlier) {
+		add(step.From)
+	}
+	add(order.Start)
+	return promised
+}
+
 // admitted returns the orders in force on the section, but for one event. Each asks for what the section should aim at.
 func (s *section) admitted(except protocol.EventID) []planner.Order {
 	return s.ordersGiving((*shard.Event).Owed, except)
@@ -127,6 +140,9 @@ func (s *section) ordersGiving(gives giving, except protocol.EventID) []planner.
 			continue
 		}
 		order, homes := s.order(&e.Order)
+		if e.Target != nil {
+			order.Shape = s.stepsOfTarget(e)
+		}
 		if len(e.Eased) > 0 {
 			given := gives(e, s.index)
 			most, _ := given.Peak()
@@ -192,13 +208,19 @@ func (s *section) owes(e *shard.Event) bool {
 	return behind && len(s.members) > 0 && s.owner.state.Covers(&e.Order, s.index)
 }
 
-// outdated returns an event that the section owes an answer, or nil.
+// outdated returns an event that the section owes an answer, or nil. One that has been told its kW comes before one that will take what is left.
 // That is read from the state, so a new owner finishes what the last one began.
-func (s *section) outdated() *shard.Event {
-	if i := slices.IndexFunc(s.owner.active, s.owes); i >= 0 {
-		return s.owner.active[i]
+func (s *section) outdated() (next *shard.Event) {
+	for _, e := range s.owner.active {
+		if !s.owes(e) {
+			continue
+		}
+		if len(e.Shown) > 0 || s.owner.state.Unanswered(&e.Order, s.index).Empty() {
+			return e
+		}
+		next = cmp.Or(next, e)
 	}
-	return nil
+	return next
 }
 
 // catchUp makes a section's promise and first plans for an order that is new to it, or has been revised.
@@ -207,21 +229,38 @@ func (s *section) catchUp(errand *Errand, from *footing, e *shard.Event) (work, 
 	if e.Commitment(s.index) == nil {
 		return s.promise(errand, &shard.Promise{Order: e.Order, Away: s.manyAway()}, new(Request))
 	}
-	promise := &shard.Promise{Order: e.Brief(), Narrows: s.outgrowsHoldout(e)}
+	promise := &shard.Promise{Order: e.Brief()}
 	if from.urgent = true; o.state.Unanswered(&e.Order, s.index).Empty() {
-		return s.replan(errand, from, promise)
+		weigh, outgrows := s.outgrowsHoldout(errand, e)
+		plan, book := s.replan(errand, from, promise)
+		return inTurn(weigh, plan), func() {
+			promise.Narrows = outgrows()
+			book()
+		}
 	}
 	x, orders, crew := s.extend(errand, &e.Order, true), s.admitted(0), s.planner
 	promise.Away = s.manyAway()
 	var proposals []planner.Proposal
 	work = func() { proposals = planner.Solve(x.propose(orders), crew).Proposals }
 	return work, func() {
-		promise.Narrows = promise.Narrows || x.offer.Firm > 0 && s.needsSpares(e, x.offer.Firm, x.offer.Capacity)
+		promise.Narrows = x.offer.Firm > 0 && s.needsSpares(e, x.offer.Firm, x.offer.Capacity)
 		if !s.pledge(promise, &x.offer) {
 			proposals, s.urgent = nil, true
 			crew.Retry()
 		}
 		s.book(from, orders, proposals, promise, nil)
+	}
+}
+
+// inTurn returns the work of doing two pieces, either of which may be nil.
+func inTurn(first, second func()) func() {
+	if first == nil {
+		return second
+	}
+	return func() {
+		if first(); second != nil {
+			second()
+		}
 	}
 }
 

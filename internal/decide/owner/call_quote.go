@@ -56,8 +56,8 @@ func (s *section) quote(errand *Errand, order *shard.Order, asked planner.Order,
 	q.enquiry = s.enquire(asked, q.admitted, order.Seed != 0, r.Quoted)
 	var sounded *quote
 	for _, old := range slices.Backward(s.quotes) {
-		// A promise allows for a few homes that fall silent.
-		same := r.Quoted && old.seed == q.seed && 100*(q.away-old.away) <= q.homes && reflect.DeepEqual(old.admitted, q.admitted) && reflect.DeepEqual(old.ground, q.ground)
+		// A promise allows for a few homes that fall silent or override.
+		same := r.Quoted && old.seed == q.seed && 100*max(q.away-old.away, q.overriding-old.overriding) <= q.homes && reflect.DeepEqual(old.admitted, q.admitted) && reflect.DeepEqual(old.ground, q.ground)
 		if !same || s.owner.elapsed(old.from.at, quoteLife) {
 			continue
 		}

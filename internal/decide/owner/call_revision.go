@@ -123,7 +123,7 @@ func (o *Owner) addReplanned(offer *commitment.Offer, order *shard.Order, transf
 func (o *Owner) concerned(e *shard.Event, transformer int32) int {
 	now := o.now.Minute()
 	return o.countHomes(transformer, func(slot grid.Slot) bool {
-		return e.Planned.Has(slot) && o.state.Devices[slot].OverriddenUntil <= now && !o.state.Excluded(slot, nil, max(now, e.Start), max(now, e.Start)+1)
+		return e.OnRoll(slot) && o.state.Devices[slot].OverriddenUntil <= now && !o.state.Excluded(slot, nil, max(now, e.Start), max(now, e.Start)+1)
 	})
 }
 

@@ -6,7 +6,9 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/season"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 
@@ -24,12 +26,18 @@ const (
 type question struct {
 	at     protocol.Instant
 	order  planner.Order
-	beside []planner.Order
+	beside []rival
 	ground ground
 	// leavesOut says that it may have a holdout.
 	leavesOut bool
-	// away counts those of its homes that are out of touch.
-	away, homes int
+	// away counts those of its homes that are out of touch, and overriding those whose residents' overrides reach the cut.
+	away, overriding, homes int
+}
+
+// rival is another cut that spends the same heat. It has no id, since a peak that a dry run has supposed must be the same once it is booked.
+type rival struct {
+	order    planner.Order
+	promised commitment.Profile
 }
 
 // ground is the part of a question that no order has a say in.
@@ -53,13 +61,14 @@ func (s *section) question(asked planner.Order, admitted []planner.Order) questi
 	q.away, q.homes = s.away()
 	for _, t := range s.members {
 		q.ground.transformers = append(q.ground.transformers, o.state.Transformers[t].Basis)
+		q.overriding += o.countHomes(t, func(slot grid.Slot) bool {
+			return o.state.Devices[slot].OverriddenUntil > max(o.now.Minute(), asked.Start-commitment.Preheat)
+		})
 	}
 	for _, other := range admitted {
 		if commitment.Touch(commitment.Span{From: other.Start, Until: other.End}, commitment.Span{From: asked.Start, Until: asked.End}) {
-			// A peak that a dry run has supposed must compare equal to that peak once it is booked.
-			q.beside = append(q.beside, planner.Order{
-				Start: other.Start, End: other.End, Only: other.Only, CeilingPct: other.CeilingPct, Promised: max(other.Promised, other.Earlier.Peak()),
-			})
+			terms := planner.Order{Start: other.Start, End: other.End, Only: other.Only, CeilingPct: other.CeilingPct}
+			q.beside = append(q.beside, rival{terms, promiseOf(&other)})
 		}
 	}
 	return q
@@ -81,13 +90,29 @@ func (q *question) repeats(earlier *question) bool {
 	if moved := q.order.Start - order.Start; 0 < moved && moved <= passed+1 {
 		order.Start, order.End = order.Start+moved, order.End+moved
 	}
-	return q.leavesOut == earlier.leavesOut && reflect.DeepEqual(q.order, order) && reflect.DeepEqual(q.beside, earlier.beside) && reflect.DeepEqual(q.ground, earlier.ground)
+	return q.leavesOut == earlier.leavesOut && reflect.DeepEqual(q.order, order) && q.restsOnSame(earlier)
 }
 
-// reachesAsMany reports whether as many homes are in touch as at an earlier question, but for those that come and go all the time.
-func (q *question) reachesAsMany(earlier *question) bool {
+// restsOnSame reports whether an earlier question had the same ground and rivals, with the same promises in the minutes that plans can still reach.
+func (q *question) restsOnSame(earlier *question) bool {
+	return reflect.DeepEqual(q.ground, earlier.ground) && slices.EqualFunc(q.beside, earlier.beside, func(is, was rival) bool {
+		ahead := commitment.Span{From: q.at.Minute() + shard.Notice, Until: is.order.End}
+		return reflect.DeepEqual(is.order, was.order) && slices.Equal(is.promised.Within(ahead), was.promised.Within(ahead))
+	})
+}
+
+// reachesAsMany reports whether as many homes are in touch as at an earlier question.
+func (q *question) reachesAsMany(earlier *question) bool { return q.alike(q.away, earlier.away) }
+
+// holdsAsMany reports whether, besides, as many of them are free of overrides.
+func (q *question) holdsAsMany(earlier *question) bool {
+	return q.reachesAsMany(earlier) && q.alike(q.overriding, earlier.overriding)
+}
+
+// alike reports whether two counts of its homes differ only by those that come and go all the time.
+func (q *question) alike(a, b int) bool {
 	const few, usualPct = 4, 5
-	return max(q.away-earlier.away, earlier.away-q.away) <= max(few, q.homes*usualPct/100)
+	return max(a-b, b-a) <= max(few, q.homes*usualPct/100)
 }
 
 // enquiry is a question that is being answered, with the offer that stands for it. That has no sizing if none does.
@@ -103,7 +128,7 @@ func (s *section) enquire(asked planner.Order, admitted []planner.Order, leavesO
 		life += confirmingTime
 	}
 	for _, old := range s.standing {
-		if !s.owner.elapsed(old.at, life) && e.repeats(&old.question) && e.reachesAsMany(&old.question) {
+		if !s.owner.elapsed(old.at, life) && e.repeats(&old.question) && e.holdsAsMany(&old.question) {
 			e.standing = old
 		}
 	}

@@ -1,8 +1,7 @@
 package owner
 
 import (
-	"reflect"
-	"slices"
+	"cmp"
 
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -10,151 +9,143 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// A new target must be answered at once, and a search for a capacity takes seconds. So while a cut runs, each section keeps what it could
-// promise for the rest of it. That stays true as minutes pass, since the section gives no more than that in them.
-
-const (
-	// reachRenewed is how often it is worked out again, and reachStands for how long it is used.
-	reachRenewed, reachStands = 20 * protocol.OneMinute, 30 * protocol.OneMinute
-	// fewestKept is the number of homes under which an event's is worked out only when it is asked for, since that is quick.
-	fewestKept = 1000
-)
+// A higher target is planned when it is asked for, in its turn, on the homes as they then are. A lower one needs no planning.
 
 // RestQuery asks what an event's sections promise for the rest of its cut.
 type RestQuery struct {
 	Event protocol.EventID
 	Rest  commitment.Span
-	// Raises asks for what they could promise too.
+	// Raises asks for what they could promise too, in all minutes from From, or in all of Rest if that is zero.
 	Raises bool
+	From   protocol.Minute `json:",omitempty"`
+	// Confirmed says that the raise was confirmed on the figure of a dry run.
+	Confirmed bool `json:",omitempty"`
 }
 
-// SectionRest is one section's answer to that. Each figure is for the worst of those minutes.
+// SectionRest is one section's answer to that.
 type SectionRest struct {
 	// Transformer is its first, which names it in any shard.
 	Transformer string
-	// Most is under Promised if it could not promise as much again. Drag is as in a commitment.
+	// Each of these is for the worst minute. Most is under Promised if it could not promise as much again. Drag is as in a commitment.
 	Promised, Most, Drag commitment.Watts
+	// Steps is its promise in each minute, and Unfit the part of that which passes the nameplates of the devices that it may still hold.
+	Steps, Unfit commitment.Profile `json:",omitempty"`
 }
 
-// Spare returns how much more it could promise.
-func (r SectionRest) Spare() commitment.Watts { return max(0, r.Most-r.Promised) }
-
-// reach is what a section could promise for the rest of an event's cut. It is soft.
-type reach struct {
-	question
-	event protocol.EventID
-	most  protocol.Watts
-	// shownAt is when it was last told to somebody, who may be about to confirm it.
-	shownAt protocol.Instant
-}
-
-// restQuestion returns what an event's reach rests on, which its own target is no part of.
-func (s *section) restQuestion(e *shard.Event) question {
-	return s.question(planner.Order{Start: e.Start, End: e.End}, s.admitted(e.Event))
-}
-
-// reachOf returns the section's entry for an event, or nil.
-func (s *section) reachOf(id protocol.EventID) *reach {
-	if i := slices.IndexFunc(s.reaches, func(r reach) bool { return r.event == id }); i >= 0 {
-		return &s.reaches[i]
+// Within returns its promise in the minutes that it was asked about. An owner of the last release tells only the worst.
+func (r *SectionRest) Within(rest commitment.Span) commitment.Profile {
+	if len(r.Steps) > 0 {
+		return r.Steps
 	}
-	return nil
+	return commitment.Flat(rest, r.Promised)
 }
 
-// standingReach returns that entry if it still holds. It does for a cut that has been shortened.
-func (s *section) standingReach(e *shard.Event) *reach {
-	r := s.reachOf(e.Event)
-	if r == nil || s.owner.elapsed(r.at, reachStands) || e.End > r.order.End {
-		return nil
-	}
-	if q := s.restQuestion(e); !reflect.DeepEqual(q.beside, r.beside) || !reflect.DeepEqual(q.ground, r.ground) || !q.reachesAsMany(&r.question) {
-		return nil
-	}
-	return r
-}
-
-// findReach has an event's reach worked out.
-func (s *section) findReach(rank Rank, e *shard.Event) *Errand {
-	o := s.owner
-	s.reaching = &Errand{begin: func(errand *Errand) (work, then func()) {
-		found := reach{question: s.restQuestion(e), event: e.Event}
-		if rest := (commitment.Span{From: max(e.Start, o.now.Minute()+shard.Notice), Until: e.End}); !rest.Empty() && len(s.members) > 0 {
-			planned, _ := s.order(&e.Order)
-			planned = s.atFullDepth(planned)
-			setPromise(&planned, e.Promised(s.index), rest)
-			problem := s.problemFor(errand, planned)
-			work = func() { found.most = planner.Reach(problem, planned) }
-		}
-		return work, func() {
-			s.reaches = append(slices.DeleteFunc(s.reaches, func(r reach) bool { return r.event == e.Event || o.elapsed(r.at, reachStands) }), found)
-		}
-	}}
-	return s.start(rank, s.reaching)
-}
-
-// reachDue reports whether an event's reach should be worked out now, with nobody waiting for it. What has changed under it is looked at once a minute.
-func (s *section) reachDue(e *shard.Event) bool {
-	o, now := s.owner, s.owner.now.Minute()
-	if e.Shed != "" || e.Homes < fewestKept || now < e.Start || now+2*shard.Notice >= e.End || s.reaching.open() || s.barred() || s.owes(e) || !o.elapsed(o.started, expectAfter) {
-		return false
-	}
-	switch r := s.reachOf(e.Event); {
-	case r == nil:
-		return true
-	case !o.elapsed(r.at, 2*expectAfter) || s.reachCheckedIn == now:
-		return false
-	default:
-		s.reachCheckedIn = now
-		return s.standingReach(e) == nil || o.elapsed(r.at, reachRenewed) && o.elapsed(r.shownAt, confirmingTime)
-	}
-}
-
-// roomUp returns how much more than it has promised the section could give in the rest of an event's cut, as last worked out. It may be negative.
-func (s *section) roomUp(e *shard.Event) commitment.Watts {
-	r, now := s.reachOf(e.Event), s.owner.now.Minute()
-	if r == nil || now >= e.End {
-		return 0
-	}
-	return commitment.Watts(r.most) - e.Promised(s.index).At(now)
-}
-
-// rests answers a RestQuery, once each section has answered the event's latest extension, and for a raise knows its reach.
+// rests answers a RestQuery, once each section has answered the event's latest extension, and has planned any raise.
 func (o *Owner) rests(r *Request) *job {
-	q, sought := r.Query.Rest, map[*section]bool{} // a section that never rests is asked only once
-	return &job{id: r.ID, step: func() (bool, *Reply) {
+	q, sections := r.Query.Rest, o.sections
+	j, planned := &job{id: r.ID, errands: make([]*Errand, len(sections))}, make([]*reach, len(sections))
+	j.step = func() (bool, *Reply) {
 		e, view := o.state.Event(q.Event), &View{Rests: []SectionRest{}}
 		if e == nil || e.Stage != shard.Admitted {
 			return false, &Reply{View: view}
 		}
+		if err := o.stalled(); err != nil && q.Raises {
+			return false, &Reply{Err: err}
+		}
+		var answering []int
 		waiting := false
-		for _, s := range o.sections {
-			if len(s.members) == 0 || e.Commitment(s.index) == nil && !s.owes(e) {
-				continue
-			}
-			if s.owes(e) && !o.state.Unanswered(&e.Order, s.index).Empty() {
+		for i, s := range sections {
+			switch c := e.Commitment(s.index); {
+			case len(s.members) == 0 || c == nil && !s.owes(e):
+			case s.owes(e) && !o.state.Unanswered(&e.Order, s.index).Empty():
 				waiting = true
-				continue
+			case !q.Raises || planned[i] != nil || len(c.Drag.Within(q.Rest)) > 0 || !o.state.Covers(&e.Order, s.index):
+				answering = append(answering, i)
+			case j.errands[i].open() || s.turnTaken():
+				waiting = true
+			default:
+				j.errands[i] = s.planRaise(e, q, &planned[i])
+				return true, nil
 			}
-			rest := SectionRest{Transformer: s.firstTransformer(), Promised: e.Promised(s.index).Lowest(q.Rest)}
-			rest.Drag, _ = e.Commitment(s.index).Drag.Within(q.Rest).Peak()
-			if rest.Most = rest.Promised; q.Raises && rest.Drag == 0 && o.state.Covers(&e.Order, s.index) {
-				switch known := s.reachOf(e.Event); {
-				case known != nil && (sought[s] && !s.reaching.open() || s.standingReach(e) != nil):
-					rest.Most, known.shownAt = commitment.Watts(known.most), o.now
-				case s.reaching.open():
-					s.reaching.hasten(Call)
-					waiting = true
-				default:
-					sought[s] = true
-					s.findReach(Call, e)
-					return true, nil
-				}
-			}
-			view.Rests = append(view.Rests, rest)
 		}
 		if waiting {
 			return false, nil
 		}
+		for _, i := range answering {
+			view.Rests = append(view.Rests, sections[i].rest(e, q.Rest, planned[i]))
+		}
 		return false, &Reply{View: view}
-	}}
+	}
+	return j
+}
+
+// planRaise works out what the section could promise to a raise. It gives nothing if another change takes the turn first.
+func (s *section) planRaise(e *shard.Event, q *RestQuery, into **reach) *Errand {
+	return s.start(Call, &Errand{begin: func(errand *Errand) (work, then func()) {
+		if s.turnTaken() {
+			return nil, nil
+		}
+		from := cmp.Or(q.From, q.Rest.From)
+		asked := planner.Order{Start: e.Start, End: e.End, Followed: true}
+		if from > q.Rest.From {
+			asked.Start = from
+		}
+		// Only the figure that is being confirmed starts the search. It is simulated again, and dropped unless that bears it out.
+		enquiry := s.enquire(asked, s.admitted(e.Event), false, q.Confirmed)
+		if !q.Confirmed {
+			enquiry.standing = standingOffer{}
+		}
+		found, work := s.seekReach(errand, e, from, enquiry.standing.sizing)
+		return work, func() {
+			if *into = found; found.sizing != nil {
+				s.stand(&enquiry, found.sizing)
+			}
+			if from == q.Rest.From {
+				s.keepReach(found)
+			}
+		}
+	}})
+}
+
+// rest returns the section's answer. The reach is nil if it has planned no raise.
+func (s *section) rest(e *shard.Event, span commitment.Span, planned *reach) SectionRest {
+	rest := SectionRest{Transformer: s.firstTransformer(), Steps: e.Promised(s.index).Within(span)}
+	rest.Promised, rest.Unfit = rest.Steps.Lowest(span), rest.Steps.Over(commitment.Flat(span, s.owner.state.Resources(span, s.members...).Rated))
+	rest.Drag, _ = e.Commitment(s.index).Drag.Within(span).Peak()
+	if rest.Most = rest.Promised; planned != nil {
+		rest.Most = commitment.Watts(planned.most)
+	}
+	return rest
+}
+
+// partOfTarget returns the most that the section has of an event's target.
+func (s *section) partOfTarget(e *shard.Event) (most commitment.Watts) {
+	if e.Target == nil { // only the order that is being tried has one
+		return 0
+	}
+	if since := (commitment.Span{From: e.Target.From, Until: e.End}); s.owner.state.Unanswered(&e.Order, s.index).From > since.From {
+		most, _ = e.Promised(s.index).Within(since).Peak()
+		return most
+	}
+	// The cut was shortened to before the target began, and an extension goes by the part that it had.
+	for _, part := range e.Target.Parts {
+		if len(s.members) > 0 && part.Transformer == s.firstTransformer() {
+			most, _ = part.Over(e.Target.Span).Peak()
+		}
+	}
+	return most
+}
+
+// stepsOfTarget returns the section's part of an event's target as a shape, or nil if it is the same in all the minutes that it has answered for.
+func (s *section) stepsOfTarget(e *shard.Event) (shape protocol.Schedule) {
+	span := commitment.Span{From: e.Target.From, Until: s.owner.state.Unanswered(&e.Order, s.index).From}
+	part := e.Promised(s.index).Within(span)
+	if most, _ := part.Peak(); most == part.Lowest(span) {
+		return nil
+	}
+	shape = shape.Then(span.From, 0)
+	for _, step := range part {
+		shape = shape.Then(step.From, narrow(step.Watts))
+	}
+	return shape.Then(span.Until, protocol.Free)
 }

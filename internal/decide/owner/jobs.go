@@ -72,7 +72,7 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 	case r.Reserve != nil:
 		o.calledAt, o.jobs = now, append(o.jobs, &job{step: o.reserve(r), id: r.ID, reserves: r, askedAt: now})
 	case r.Preview != nil:
-		o.previews = append(o.previews, o.preview(r, o.covered(r.Preview), o.previewRank(r.Preview)))
+		o.previews = append(o.previews, o.preview(r, o.covered(r.Preview), o.previewRank(r)))
 	case o.suspect && !r.DryRun: // what is learned on a wrong time is left behind with it
 		o.reply(r.ID, Reply{}, schema.Errorf(schema.Unavailable, "readings cannot be dated while the time is not known; 'rebound cluster show' says why, and what to do"))
 	default:

@@ -88,7 +88,7 @@ func (o *Owner) expect() {
 				return
 			}
 			if s.reachDue(e) {
-				o.expecting = s.findReach(Routine, e)
+				o.expecting = s.renewReach(e)
 				return
 			}
 		}

@@ -41,7 +41,7 @@ type Sizing struct {
 
 // sizingOf returns the sizing of the capacity's own offer.
 func sizingOf(whole *Offer) *Sizing {
-	s := &Sizing{whole: Offer{Capacity: whole.Capacity, Steps: whole.Steps, Beside: whole.Beside, yielded: whole.yielded, pitch: whole.pitch}}
+	s := &Sizing{whole: Offer{Capacity: whole.Capacity, Steps: whole.Steps, yielded: whole.yielded, pitch: whole.pitch}}
 	s.whole.pitch.offered = capacityOf(whole)
 	return s
 }
@@ -157,6 +157,9 @@ func offerIn(p Problem, order Order) Offer {
 		}
 	}
 	offer.Sizing, offer.pitch.offered = sizing, nil
+	for _, o := range n.others {
+		offer.Beside = append(offer.Beside, o.Event)
+	}
 	if offer.Firm == 0 && !order.Shed {
 		offer.Drag = n.drag(order)
 	}
@@ -189,7 +192,7 @@ func (o Offer) within(plans Offer) Offer {
 	if plans.Firm > o.Firm {
 		plans.Firm, plans.Expected, plans.Shares = o.Firm, o.Expected, o.Shares
 	}
-	plans.Capacity, plans.Capped, plans.Beside, plans.yielded = min(plans.Capacity, o.Capacity), o.Capped || plans.Firm == 0 && o.Firm > 0, o.Beside, o.yielded
+	plans.Capacity, plans.Capped, plans.yielded = min(plans.Capacity, o.Capacity), o.Capped || plans.Firm == 0 && o.Firm > 0, o.yielded
 	return plans
 }
 

@@ -77,11 +77,12 @@ func (p Problem) less(gifts []heldGift) Problem {
 }
 
 // reachWithHolds is Reach for a section that has timed thermostats.
-func reachWithHolds(p Problem, order Order) protocol.Watts {
+func reachWithHolds(p Problem, order Order) (protocol.Watts, *Sizing) {
 	order.Ask, order.Shape, order.Promised, order.proposed = everything, nil, 0, true
 	h := planHolds(p, &order, func(*Order) bool { return false })
 	gift := h.partOf(&order).gift()
-	return max(0, Reach(h.of(p).less(h.gifts()), order.less(gift))+gift.sure)
+	rest, sizing := Reach(h.of(p).less(h.gifts()), order.less(gift))
+	return max(0, rest+gift.sure), sizing
 }
 
 // partOf returns what holds give to the order that was seen to last, if that is the given one.

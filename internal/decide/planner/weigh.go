@@ -110,9 +110,6 @@ func (n *neighbourhood) weigh(order Order, at pitch) Offer {
 	}
 	// What gets nothing must not be planned for later either, out of what the others were promised.
 	offer.Capped = offer.yielded && offer.Firm < order.Ask || offer.Firm == 0 && !order.Shed && len(n.others) > 0
-	for _, o := range n.others {
-		offer.Beside = append(offer.Beside, o.Event)
-	}
 	return offer
 }
 

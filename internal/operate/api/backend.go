@@ -120,8 +120,8 @@ type Grid interface {
 	Heating(ctx context.Context, transformer string, yield func(schema.Heating) error) error
 
 	Home(ctx context.Context, home string) (schema.Home, error)
-	// Release reports whether the home was under any plan.
-	Release(ctx context.Context, by, home string, release schema.Release) (bool, error)
+	// Release gives all of its answer but what is outstanding.
+	Release(ctx context.Context, by, home string, release schema.Release) (schema.ReleaseResult, error)
 	MoveHome(ctx context.Context, by, home string, move schema.Move) error
 	UnenrolHome(ctx context.Context, by, home string) error
 	OptOut(ctx context.Context, by, home string, optOut schema.OptOut) error

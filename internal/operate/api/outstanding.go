@@ -67,10 +67,9 @@ func (s *service) release(ctx context.Context, in *homeInput[schema.Release]) (s
 	if in.Body.Force && !operatorOf(ctx).Role.Allows(schema.RoleOperator) {
 		return schema.ReleaseResult{}, schema.Errorf(schema.Forbidden, "to force a release can overload a transformer, so it needs the role operator; the resident can always override at the device")
 	}
-	released, err := s.backend.Release(ctx, caller(ctx), in.Home, in.Body)
-	if err != nil {
-		return schema.ReleaseResult{}, err
+	result, err := s.backend.Release(ctx, caller(ctx), in.Home, in.Body)
+	if err == nil {
+		result.Outstanding = s.outstandingAfter(ctx, in.subject())
 	}
-	home, _ := s.backend.Home(ctx, in.Home) // the release stands, even if its home cannot be read just now
-	return schema.ReleaseResult{Released: released, ProtectedBy: home.ProtectedBy, Outstanding: s.outstandingAfter(ctx, in.subject())}, nil
+	return result, err
 }

@@ -19,8 +19,8 @@ type obliging struct{ backend }
 func (*obliging) Outstanding(context.Context, schema.OutstandingQuery) (schema.Outstanding, error) {
 	return schema.Outstanding{Reachable: 2}, nil
 }
-func (*obliging) Release(context.Context, string, string, schema.Release) (bool, error) {
-	return true, nil
+func (*obliging) Release(context.Context, string, string, schema.Release) (schema.ReleaseResult, error) {
+	return schema.ReleaseResult{Released: true}, nil
 }
 func (*obliging) Home(context.Context, string) (schema.Home, error)           { return schema.Home{}, nil }
 func (*obliging) OptOut(context.Context, string, string, schema.OptOut) error { return nil }

@@ -3,6 +3,7 @@ package backend
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/owner"
@@ -120,12 +121,22 @@ func (b *Backend) Home(ctx context.Context, home string) (found schema.Home, err
 }
 
 // Release implements api.Grid.
-func (b *Backend) Release(ctx context.Context, by, home string, release schema.Release) (bool, error) {
-	err := b.order(ctx, by, release.RequestID, &control.FreeHome{Home: home, Reason: release.Reason, Force: release.Force})
-	if schema.CodeOf(err) == shard.NoPlan {
-		return false, nil
+func (b *Backend) Release(ctx context.Context, by, home string, release schema.Release) (result schema.ReleaseResult, err error) {
+	if result.ProtectedBy, err = read(ctx, b, surely(func(s *control.State) []int { return s.ProtectedBy(home, b.Host.Clock.Now().Minute()) })); err != nil {
+		return result, err
 	}
-	return err == nil, err
+	command := control.Command{By: by, RequestID: release.RequestID, Change: &control.FreeHome{Home: home, Reason: release.Reason, Force: release.Force}}
+	first, _ := json.Marshal(result.ProtectedBy) // a repeat gets these, whatever has been ordered since
+	command.Answer = string(first)
+	outcome, err := b.dispatch(ctx, command)
+	if result.Released = err == nil; err != nil && schema.CodeOf(err) != shard.NoPlan {
+		return schema.ReleaseResult{}, err
+	}
+	if outcome.Answer == "" {
+		return result, nil
+	}
+	err = json.Unmarshal([]byte(outcome.Answer), &result.ProtectedBy)
+	return result, err
 }
 
 // MoveHome implements api.Grid.

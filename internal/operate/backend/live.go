@@ -26,7 +26,18 @@ const (
 
 // NextLive implements api.Live.
 func (b *Backend) NextLive(ctx context.Context, after time.Time) (*schema.LiveSample, error) {
-	return b.live.Next(ctx, after)
+	sample, err := b.live.Next(ctx, after)
+	// After a pause, the latest sample would pass for the present.
+	for err == nil && after.IsZero() && b.overdue(sample) {
+		sample, err = b.live.Next(ctx, sample.At)
+	}
+	return sample, err
+}
+
+// overdue reports whether a sample is stale, and should have had a successor by now.
+func (b *Backend) overdue(sample *schema.LiveSample) bool {
+	age := b.Host.Clock.Now().Sub(protocol.InstantOf(sample.At))
+	return age > livefeed.StaleAfter && b.Config.Cluster.Clock.Real(age) > 2*livePatience+shortestLivePause
 }
 
 // FeedLive takes the live feed's samples until ctx ends. Every server takes them all, so that a reader can resume on any.
@@ -84,12 +95,14 @@ func (b *Backend) sampleLive(ctx context.Context, at protocol.Instant, last *liv
 		return nil, schema.Errorf(schema.Unavailable, "this server has no live figures, since no shard answered it: %v", errs[1])
 	}
 	var events []livefeed.Event
-	b.Host.PeekControl(func(s *control.State) {
-		for _, e := range slices.Backward(s.Events(at)) {
-			if e.Phase == schema.Cutting || e.Phase == schema.Recovering {
-				events = append(events, livefeed.Event{ID: e.ID, Phase: e.Phase, TargetKW: e.AdmittedAt(at.Time())})
-			}
+	all, _ := peek(b, surely(func(s *control.State) []schema.Event { return s.Events(at) }))
+	for _, e := range slices.Backward(all) {
+		if e.Phase == schema.Ended && livefeed.Measured(parts, e.ID) { // its recovery may outlast what was foreseen
+			b.followRecovery(&e)
 		}
-	})
+		if e.Phase == schema.Cutting || e.Phase == schema.Recovering {
+			events = append(events, livefeed.Event{ID: e.ID, Phase: e.Phase, TargetKW: e.AdmittedAt(at.Time())})
+		}
+	}
 	return livefeed.Sum(at, parts, events, last.synced), nil
 }

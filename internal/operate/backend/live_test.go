@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/cluster/host"
@@ -51,5 +52,21 @@ func TestASampleIsNoFresherThanItsTargets(t *testing.T) {
 	}
 	if got, err := sample(protocol.OneMinute, true); err != nil || got.Fleet.Quality != schema.LiveStale || !got.Fleet.AsOf.Equal(l.Now().Time()) {
 		t.Errorf("a minute behind: %+v, %v", got, err)
+	}
+}
+
+func TestANewReaderIsNotGivenASampleFromBeforeAPause(t *testing.T) {
+	t.Parallel()
+	l := new(lagging)
+	b := &Backend{Host: host.New(host.Surroundings{Scheduler: sched.Machine{}, Clock: l, Log: slog.New(slog.DiscardHandler)})}
+	gone, leave := context.WithCancel(t.Context())
+	leave()
+	b.live.Add(&schema.LiveSample{At: l.Now().Add(-protocol.OneMinute).Time()})
+	if sample, err := b.NextLive(gone, time.Time{}); err == nil {
+		t.Errorf("it got %+v", sample)
+	}
+	b.live.Add(&schema.LiveSample{At: l.Now().Time()})
+	if _, err := b.NextLive(gone, time.Time{}); err != nil {
+		t.Error(err)
 	}
 }

@@ -17,7 +17,7 @@ import (
 func (b *Backend) check(ctx context.Context, command *control.Command) error {
 	switch change := command.Change.(type) {
 	case *control.Revise:
-		if change.ShownKW != nil && change.ByMin > 0 && command.Refusal == nil {
+		if change.ByMin > 0 && command.Refusal == nil {
 			return b.checkExtension(ctx, command, *change)
 		}
 	case *control.Retarget:
@@ -29,13 +29,14 @@ func (b *Backend) check(ctx context.Context, command *control.Command) error {
 			return b.checkSeries(ctx, *command, change.Calls)
 		}
 	}
-	return b.checkLimits(ctx, command)
+	return nil
 }
 
 // isBound reports whether a peak was confirmed on a figure. One that was shown as refused is not expected to be called.
 func isBound(peak control.Call) bool { return peak.ShownKW != nil && *peak.ShownKW > 0 }
 
-// checkExtension has an extension carry what each section offers it now. It is then made only if no event has changed since.
+// checkExtension waits for an extension's turn, and has one that was confirmed on a figure carry what each section offers it now.
+// It is then made only if no event has changed since.
 func (b *Backend) checkExtension(ctx context.Context, command *control.Command, revise control.Revise) error {
 	if _, answered, err := b.answered(ctx, *command); answered || err != nil {
 		return err
@@ -43,6 +44,9 @@ func (b *Backend) checkExtension(ctx context.Context, command *control.Command, 
 	_, shards, err := b.event(ctx, revise.Event)
 	if err != nil {
 		return err
+	}
+	if revise.ShownKW == nil {
+		return b.awaitTurn(ctx, command, shards)
 	}
 	schedule, err := b.settledSchedule(ctx, shards)
 	if err != nil {
@@ -58,6 +62,20 @@ func (b *Backend) checkExtension(ctx context.Context, command *control.Command, 
 	revise.Shown = shown
 	command.Change, command.Checked = &revise, schedule.Mark
 	return nil
+}
+
+// awaitTurn lets an extension go on, which will take what is left when it is planned, once that cannot be another's confirmed figure.
+func (b *Backend) awaitTurn(ctx context.Context, command *control.Command, shards []grid.Shard) error {
+	var mark uint64
+	err := b.await(ctx, decisionPatience, func(s *control.State) bool {
+		mark = s.Schedule().Mark
+		return !s.Confirming(shards)
+	})
+	if err == nil {
+		err = b.checkLimits(ctx, command)
+	}
+	command.Checked = mark
+	return err
 }
 
 // checkSeries refuses a whole series if one of its peaks would not get its figure.

@@ -12,7 +12,7 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// retarget moves the ask of a running cut, or says what that would give. It waits for no plans: they follow within seconds.
+// retarget moves the ask of a running cut, or says what that would give. A raise waits while the sections plan it.
 func (b *Backend) retarget(ctx context.Context, by string, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error) {
 	command := control.RetargetCommand(by, id, change)
 	if change.DryRun {
@@ -68,7 +68,7 @@ func (b *Backend) answerTarget(ctx context.Context, command *control.Command) er
 	if err != nil {
 		return err
 	}
-	replies, err := b.gatherAll(ctx, shards, owner.Request{Query: &owner.Query{Rest: &owner.RestQuery{Event: retarget.Event, Rest: move.Rest, Raises: move.Raises()}}})
+	replies, err := b.gatherAll(ctx, shards, owner.Request{Query: coordinator.AskRests(&retarget, &move)})
 	if err != nil {
 		return err
 	}

@@ -68,8 +68,10 @@ func (s *session) writeTarget(p page, result schema.ChangeResult) {
 	}
 	p.line("The target of event %s %s %s, from %s to %s.", eventTitle(event), verb, power(target.AdmittedKW), s.local(target.From), s.local(event.End))
 	p.row("Asked", fmt.Sprintf("%s (%s kW a home)", power(target.AskedKW), perHome(target.AskedKW/float64(max(event.Homes, 1)))))
-	if target.Reason != "" {
+	if target.Decision == schema.ScaledDown {
 		p.row("Scaled down", target.Reason)
+	} else if target.Reason != "" {
+		p.row("Note", target.Reason)
 	}
 }
 

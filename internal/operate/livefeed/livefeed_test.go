@@ -132,3 +132,18 @@ func TestWhatOneFeederHasLostComesOffTheFleetsRoom(t *testing.T) {
 		t.Errorf("it is %+v", sample)
 	}
 }
+
+func TestEventsOnTheSameHomesShareTheirRoom(t *testing.T) {
+	both := []Event{running[0], {ID: 2, Phase: schema.Cutting}}
+	if sample := Sum(noon, twoShards(), both, noon); sample.Fleet.RoomUpKW != 150 || sample.Events[0].RoomUpKW != 21 || sample.Events[1].RoomUpKW != 150 {
+		t.Errorf("it is %+v", sample)
+	}
+}
+
+func TestNoFeederIsShownTheTargetOfAShardThatIsLeftOut(t *testing.T) {
+	parts := twoShards()
+	parts[1].AsOf -= 301_000
+	if oak := Sum(noon, parts, running, noon).Feeders[1]; oak.TargetKW != 10 {
+		t.Errorf("it has promised 10 kW, and shows %+v", oak)
+	}
+}

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A part is stale after staleAfter. Its figures stand in until lostAfter, which is how far a report may lag.
-	staleAfter = 15 * protocol.Second
+	// StaleAfter is when a part is stale. Its figures stand in until lostAfter, which is how far a report may lag.
+	StaleAfter = 15 * protocol.Second
 	lostAfter  = 5 * protocol.OneMinute
 	// With over one device in unheardOneIn out of touch, figures are estimated.
 	unheardOneIn = 10
@@ -52,6 +52,14 @@ func Sum(at protocol.Instant, parts []*views.Live, events []Event, eventsAsOf pr
 	return sample
 }
 
+// Measured reports whether some part, of which any may be nil, has figures of an event.
+func Measured(parts []*views.Live, id protocol.EventID) bool {
+	has := func(section views.LiveSection) bool {
+		return slices.ContainsFunc(section.Cuts, func(cut views.LiveCut) bool { return cut.Event == id })
+	}
+	return slices.ContainsFunc(parts, func(part *views.Live) bool { return part != nil && slices.ContainsFunc(part.Sections, has) })
+}
+
 // place adds up the sections of a feeder, or of the fleet.
 type place struct {
 	asOf              protocol.Instant
@@ -59,6 +67,8 @@ type place struct {
 	loadKW, devicesKW float64
 	devices, unheard  int
 	cuts              map[protocol.EventID]cut
+	// roomKW adds up each section's most room for any one event, since events on the same homes share theirs.
+	roomKW float64
 }
 
 // cut adds up a place's parts in one event. As in a report, errors that homes share add up, and the rest add in squares.
@@ -78,7 +88,9 @@ func (p *place) add(at, asOf protocol.Instant, section views.LiveSection) {
 	if p.cuts == nil {
 		p.cuts = map[protocol.EventID]cut{}
 	}
+	var roomKW float64
 	for _, part := range section.Cuts {
+		roomKW = max(roomKW, part.RoomKW)
 		sum := p.cuts[part.Event]
 		sum.reductionKW += part.ReductionKW
 		sum.promisedKW += part.PromisedKW
@@ -87,6 +99,7 @@ func (p *place) add(at, asOf protocol.Instant, section views.LiveSection) {
 		sum.ownSquared += max(part.ErrorKW*part.ErrorKW-part.CommonErrorKW*part.CommonErrorKW, 0)
 		p.cuts[part.Event] = sum
 	}
+	p.roomKW += roomKW
 }
 
 func (p *place) figures(at protocol.Instant, events []Event, fleet *place) schema.LiveFigures {
@@ -97,7 +110,11 @@ func (p *place) figures(at protocol.Instant, events []Event, fleet *place) schem
 		if p == fleet {
 			sum.TargetKW += e.TargetKW
 		} else if own.promisedKW > 0 {
-			sum.TargetKW += e.TargetKW * own.promisedKW / fleet.cuts[e.ID].promisedKW
+			share := e.TargetKW * own.promisedKW / fleet.cuts[e.ID].promisedKW
+			if fleet.partial || at.Sub(fleet.asOf) > StaleAfter { // the parts that are missing, or old, are not this feeder's to give
+				share = min(share, own.promisedKW)
+			}
+			sum.TargetKW += share
 		}
 		sum.ReductionKW += own.reductionKW
 		sum.ErrorKW += math.Hypot(math.Sqrt(own.ownSquared), own.commonKW)
@@ -109,7 +126,7 @@ func (p *place) figures(at protocol.Instant, events []Event, fleet *place) schem
 		AsOf: p.asOf.Time(), Quality: p.quality(at), LoadKW: round(p.loadKW), DevicesKW: round(p.devicesKW),
 		LiveCut: schema.LiveCut{
 			TargetKW: round(sum.TargetKW), ReductionKW: round(sum.ReductionKW), ErrorKW: round(sum.ErrorKW),
-			RoomUpKW: round(sum.RoomUpKW), RoomDownKW: round(sum.TargetKW),
+			RoomUpKW: round(min(sum.RoomUpKW, p.roomKW)), RoomDownKW: round(sum.TargetKW),
 		},
 	}
 }
@@ -118,7 +135,7 @@ func (p *place) quality(at protocol.Instant) schema.LiveQuality {
 	switch {
 	case p.partial:
 		return schema.LivePartial
-	case at.Sub(p.asOf) > staleAfter:
+	case at.Sub(p.asOf) > StaleAfter:
 		return schema.LiveStale
 	case p.unheard*unheardOneIn > p.devices:
 		return schema.LiveEstimated

@@ -309,7 +309,9 @@ func (s *server) change(ctx context.Context, by string, st stored, l linked, cha
 	if change.Retarget != nil {
 		change.RequestID = changePrefix + rand.Text()
 		command := control.RetargetCommand(by, live.ID, change)
-		command.Change.(*control.Retarget).OrFails = true // so the document changes only if it is admitted
+		// The document changes only if it is admitted. A level has no minimum, and is refused only if nothing can be had.
+		retarget := command.Change.(*control.Retarget)
+		retarget.OrFails, retarget.AtBest = true, retarget.MinKW == 0
 		live.Event, err = s.commit(ctx, st, command, write)
 		return err
 	}

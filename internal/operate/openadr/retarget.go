@@ -24,11 +24,10 @@ func (l linked) runs(asked signal, now time.Time) bool {
 func (l linked) changeWhileRunning(asked signal, now time.Time) (none schema.ChangeRequest, _ error) {
 	live, from := signalFrom(l.live().Event, asked.payload), soonestFrom(now)
 	byMin := int(asked.end.Sub(live.end).Minutes())
-	if live.sameLevels(asked.within(from, asked.end)) {
-		return schema.ChangeRequest{ByMin: byMin}, nil
-	}
 	rest := asked.within(from.Add(targetLeeway), asked.end)
 	switch {
+	case live.sameLevels(asked.within(from, asked.end)), byMin != 0 && len(l.live().Targets()) > 0 && live.sameLevels(rest): // a target may have begun before its value
+		return schema.ChangeRequest{ByMin: byMin}, nil
 	case byMin != 0:
 		return none, schema.Errorf(schema.Conflict, "the cut has begun, so its end and its value change one at a time; send two updates")
 	case len(rest.levels) > 0:

@@ -60,3 +60,24 @@ func TestAnUpdateThatRepeatsItsValuesKeepsTheControlRoomsTarget(t *testing.T) {
 	d.expectCut(1, 180)
 	d.expectTargets("[1]")
 }
+
+func TestALevelIsTakenThoughTheHomesHaveNoMoreToGive(t *testing.T) {
+	d := newDispatcher(t)
+	d.offer = 100
+	d.expect(201, "POST /events", d.hourly(evening, "3, 3"))
+	start, _ := time.Parse(time.RFC3339, evening)
+	d.now = start.Add(10 * time.Minute)
+	d.expect(200, "PUT /events/1", d.hourly(evening, "2, 2"))
+	d.expectTargets("[1]")
+}
+
+func TestACutCanBeShortenedBeforeItsNewLevelBegins(t *testing.T) {
+	d := newDispatcher(t)
+	d.expect(201, "POST /events", d.hourly(evening, "2, 2, 2"))
+	start, _ := time.Parse(time.RFC3339, evening)
+	d.now = start.Add(55 * time.Minute)
+	d.expect(200, "PUT /events/1", d.hourly(evening, "2, 1, 1"))
+	d.expect(200, "PUT /events/1", d.hourly(evening, "2, 1"))
+	d.expectCut(1, 120)
+	d.expectTargets("[0.5]")
+}

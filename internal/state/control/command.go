@@ -60,7 +60,7 @@ type Command struct {
 	Unproven    protocol.Millis `wire:"560"`
 	Unwitnessed protocol.Millis `wire:"561"`
 
-	// Checked, unless zero, is the Schedule's Mark by which a server found that an extension keeps to a programme's limits. It must still be that.
+	// Checked, unless zero, is the Schedule's Mark at which a server found that it was an extension's or a target's turn, and worked it out. It must still be that.
 	Checked uint64 `wire:"1060,since5"`
 
 	// Salt is set by the host, from the cluster's secret. Holdouts' seeds are made from it.

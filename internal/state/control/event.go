@@ -313,10 +313,13 @@ func (e *event) promises(span commitment.Span) (promises []schema.Promise) {
 	return promises
 }
 
-// phase goes by the recovery that the shards foresaw at the last revision. Only their plans say when it really ends.
+// phase goes by the recovery that the shards foresaw at the last revision that they told of. Only their plans say when it really ends.
 func (e *event) phase(now protocol.Minute) schema.Phase {
 	end := e.latest().end
-	recovered := cmp.Or(e.latest().offer.RecoveredBy, e.revision(1).offer.RecoveredBy)
+	var recovered protocol.Minute
+	for i := range e.revisions {
+		recovered = cmp.Or(e.revisions[i].offer.RecoveredBy, recovered)
+	}
 	switch {
 	case e.decision == schema.Pending:
 		return schema.Reserving

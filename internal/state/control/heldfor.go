@@ -7,17 +7,31 @@ import (
 	"northmere.example/rebound/schema"
 )
 
+// ProtectedBy lists the protection orders that cover a home, and have not ended.
+func (s *State) ProtectedBy(home string, now protocol.Minute) (ids []int) {
+	row := s.Directory.homes.get(home)
+	if row == nil {
+		return nil
+	}
+	sources := row.sources()
+	behind := s.Directory.transformers.get(sources.inForce().Transformer)
+	for i := range s.protections {
+		if p := &s.protections[i]; p.order.Until > now && p.endedBy == "" && behind != nil && p.order.Scope.Covers(&behind.Transformer) {
+			ids = append(ids, int(p.order.ID))
+		}
+	}
+	return ids
+}
+
 // describeOrders says on whose orders a home's devices are held, which its shard knows only by their numbers.
 func (s *State) describeOrders(view *schema.Home, behind *grid.Transformer, now protocol.Minute) {
 	// A shard forgets an order as it is ended, so what that has left is put down to the one in force, or else to the last that was.
 	var latest *protectionRow
+	view.ProtectedBy = s.ProtectedBy(view.ID, now)
 	for i := range s.protections {
 		row := &s.protections[i]
 		if !row.order.Scope.Covers(behind) {
 			continue
-		}
-		if row.order.Until > now && row.endedBy == "" {
-			view.ProtectedBy = append(view.ProtectedBy, int(row.order.ID))
 		}
 		if row.order.From <= now && now-2*protocol.Horizon < row.order.Until && (latest == nil || row.order.Until >= latest.order.Until) {
 			latest = row

@@ -16,7 +16,7 @@ import (
 // maxTargets lets the longest cut have a new one every two and a half minutes.
 const maxTargets = 288
 
-// Retarget moves the ask for the rest of a running cut. A server works out its answer from what the sections can give, just before.
+// Retarget moves the ask for the rest of a running cut. A server works out its answer from what the sections can give, just before, and it is void if any event has changed since.
 //
 //wire:kind 3200 needs7
 type Retarget struct {
@@ -29,6 +29,8 @@ type Retarget struct {
 	// ShownKW is the figure on which it was confirmed, if any. OrFails means that a refusal is an error, and leaves no trace in the event.
 	ShownKW *float64 `wire:"-"`
 	OrFails bool     `wire:"-"`
+	// AtBest means that a raise which can have no more than there is already is scaled down to that, and not refused.
+	AtBest bool `wire:"-"`
 
 	Answer Target             `wire:"6"`
 	Parts  []shard.TargetPart `wire:"7"`
@@ -41,6 +43,16 @@ type Target struct {
 	Admitted commitment.Watts `wire:"3"`
 	Decision schema.Decision  `wire:"4"`
 	Reason   string           `wire:"5"`
+	// Steps, unless empty, is what is admitted in each minute, since some have less than Admitted.
+	Steps commitment.Profile `wire:"6,needs8"`
+}
+
+// Until returns what it is admitted in each minute of a cut that ends so.
+func (t *Target) Until(end protocol.Minute) commitment.Profile {
+	if len(t.Steps) > 0 {
+		return t.Steps
+	}
+	return commitment.Flat(commitment.Span{From: t.From, Until: end}, t.Admitted)
 }
 
 // stands reports whether a revision's target, which may be nil, has moved the ask.
@@ -63,14 +75,27 @@ func RetargetCommand(by string, id protocol.EventID, change schema.ChangeRequest
 
 // Move is a new target that has yet to be answered.
 type Move struct {
-	// Rest is the minutes that it is for, and Promised the least that they have now.
-	Rest                     commitment.Span
-	Asked, Minimum, Promised commitment.Watts
-	shownKW                  *float64
+	// Rest is the minutes that it is for, and Promised what they have now.
+	Rest     commitment.Span
+	Promised commitment.Profile
+	// Raised is the end of Rest, from the first minute for which more is wanted. It is empty for a lower target.
+	Raised         commitment.Span
+	Asked, Minimum commitment.Watts
+	shownKW        *float64
+	atBest         bool
 }
 
-// Raises reports whether it asks for more than some minute has been promised.
-func (m *Move) Raises() bool { return m.Asked > m.Promised }
+// NewMove returns the move to an ask. One that is under the present promise only lowers, unless a shape has asked for less in some of those minutes.
+func NewMove(rest commitment.Span, promised commitment.Profile, asked commitment.Watts, aboveShape bool) Move {
+	m := Move{Rest: rest, Promised: promised.Within(rest), Asked: asked}
+	if lacking := commitment.Flat(rest, asked).Over(promised); len(lacking) > 0 && (asked >= promised.At(rest.From) || aboveShape) {
+		m.Raised = commitment.Span{From: lacking[0].From, Until: rest.Until}
+	}
+	return m
+}
+
+// Kept returns what stays of the promise if nothing is added.
+func (m *Move) Kept() commitment.Profile { return m.Promised.Under(commitment.Flat(m.Rest, m.Asked)) }
 
 // ConsiderTarget returns what a command from RetargetCommand asks, or why it cannot be carried out.
 func (s *State) ConsiderTarget(c *Command) (Move, error) {
@@ -79,9 +104,10 @@ func (s *State) ConsiderTarget(c *Command) (Move, error) {
 	if err = cmp.Or(s.Allows(wire.Format7, "Moving a target"), s.checkFormer(c), s.checkTimely(c), err); err != nil {
 		return Move{}, err
 	}
-	round := e.round()
-	m := Move{Rest: e.rest(c.At), Asked: round.ofAll(r.AskKW, r.AskKWPerHome), Minimum: round.ofAll(r.MinKW, r.MinKWPerHome), shownKW: r.ShownKW}
-	m.Promised = e.promised().Lowest(m.Rest)
+	round, rest := e.round(), e.rest(c.At)
+	asked, called := round.ofAll(r.AskKW, r.AskKWPerHome), commitment.Span{From: rest.From, Until: min(rest.Until, e.order.End)}
+	m := NewMove(rest, e.promised(), asked, round.shaped() && e.order.Target == nil && !called.Empty() && asked > round.Shape().Lowest(called))
+	m.Minimum, m.shownKW, m.atBest = round.ofAll(r.MinKW, r.MinKWPerHome), r.ShownKW, r.AtBest
 	switch {
 	case r.AskKW > 0 == (r.AskKWPerHome > 0) || m.Asked <= 0:
 		return m, schema.Errorf(schema.Invalid, "give one ask of at least 0.001 kW, in all or for each home; to ask for nothing, cancel the event")
@@ -128,26 +154,42 @@ func (r *Retarget) event(s *State, c *Command) (*event, error) {
 	return e, err
 }
 
-// Answer decides a move, given the most that the sections could promise for all its minutes. A raise never gets less than there is.
+// Answer decides a move, given the most that the sections could promise in all of its Raised minutes.
+// No minute gets less than it has, up to the ask, and a move that lowers the present promise is not refused for lack of kW.
 func (m *Move) Answer(most commitment.Watts) Target {
-	t := Target{From: m.Rest.From, Asked: m.Asked, Admitted: min(m.Asked, max(most, m.Promised)), Decision: schema.Admitted}
-	if shown := m.shownKW; shown != nil && schema.KeepsShown(shown, t.Admitted.KW()) {
-		t.Admitted = min(t.Admitted, max(m.Minimum, m.Promised, commitment.Watts(math.Round(1000**shown))))
+	kept, level := m.Kept(), min(m.Asked, most)
+	// The sections have planned one level. A minute that kept more than that would spend heat which the others need.
+	had, _ := kept.Within(m.Raised).Peak()
+	if shown := m.shownKW; shown != nil && schema.KeepsShown(shown, level.KW()) {
+		level = min(level, max(m.Minimum, had, commitment.Watts(math.Round(1000**shown))))
 	}
-	switch kW := t.Admitted.KW(); {
-	case t.Admitted < m.Minimum:
-		t.Reason = fmt.Sprintf("Only %.1f kW can be promised for the rest of the cut, which is below the minimum of %.1f kW.", math.Floor(10*kW)/10, m.Minimum.KW())
-	case !schema.KeepsShown(m.shownKW, kW):
-		t.Reason = fmt.Sprintf("It would now give %s, and not the %s that was shown. Look at the new figures, and ask again.", megawatts(kW), megawatts(*m.shownKW))
-	case 1000*t.Admitted >= WholeAskPerMille*t.Asked:
+	promised := kept
+	if level >= had {
+		promised = kept.Plus(commitment.Flat(m.Raised, level).Over(kept))
+	}
+	t, least := Target{From: m.Rest.From, Asked: m.Asked, Decision: schema.Admitted}, promised.Lowest(m.Rest)
+	if t.Admitted, _ = promised.Peak(); least < t.Admitted {
+		t.Steps = promised
+	}
+	gain, at := promised.Over(kept).Peak()
+	lowers := m.Promised.At(m.Rest.From) > m.Asked
+	switch {
+	case least < m.Minimum && !lowers:
+		t.Reason = fmt.Sprintf("Only %.1f kW can be promised for the rest of the cut, which is below the minimum of %.1f kW.", math.Floor(10*least.KW())/10, m.Minimum.KW())
+	case !schema.KeepsShown(m.shownKW, t.Admitted.KW()):
+		t.Reason = fmt.Sprintf("It would now give %s, and not the %s that was shown. Look at the new figures, and ask again.", megawatts(t.Admitted.KW()), megawatts(*m.shownKW))
+	case 1000*least >= WholeAskPerMille*t.Asked:
 		return t
-	case 100*(t.Admitted-m.Promised) <= WholePct*m.Promised:
+	case lowers:
+		t.Reason = fmt.Sprintf("Some later minutes have only %s.", megawatts(least.KW()))
+		return t
+	case 100*gain <= WholePct*kept.At(at) && slices.Equal(kept, m.Promised) && (!m.atBest || t.Admitted == 0):
 		t.Reason = "The homes can give no more for the rest of the cut than is promised already."
 	default:
-		t.Decision, t.Reason = schema.ScaledDown, fmt.Sprintf("Only %s can be promised for the rest of the cut.", megawatts(kW))
+		t.Decision, t.Reason = schema.ScaledDown, fmt.Sprintf("Only %s can be promised for the rest of the cut.", megawatts(least.KW()))
 		return t
 	}
-	t.Decision, t.Admitted = schema.Refused, 0
+	t.Decision, t.Admitted, t.Steps = schema.Refused, 0, nil
 	return t
 }
 
@@ -207,6 +249,14 @@ func (e *event) targets() (n int) {
 		}
 	}
 	return n
+}
+
+// TargetAsk returns what an event's present target asked for, or zero if it has none.
+func (s *State) TargetAsk(id protocol.EventID) commitment.Watts {
+	if e := s.event(id); e != nil && e.targetBefore(nil) != nil {
+		return e.targetBefore(nil).Asked
+	}
+	return 0
 }
 
 // targetBefore returns the target that stood as a revision was made, or nil if the call's ask did. With no revision, it returns the present one.

@@ -35,7 +35,7 @@ func (c *cluster) answerTarget(id string, to schema.Retarget, shownKW *float64) 
 	shards, _ := c.state.EventShards(1)
 	waiting := len(shards)
 	for i, to := range shards {
-		query := &owner.Query{Rest: &owner.RestQuery{Event: 1, Rest: move.Rest, Raises: move.Raises()}}
+		query := coordinator.AskRests(command.Change.(*control.Retarget), &move)
 		c.request(coordinator.Request{Shard: to, Request: &owner.Request{ID: 1<<40 + uint64(i), Query: query}}, func(reply owner.Reply) {
 			sections, waiting = append(sections, reply.View.Rests...), waiting-1
 		})

@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -50,7 +51,14 @@ func (s *State) Schedule() Schedule {
 	return schedule
 }
 
-// CheckAgain is the message that refuses an extension whose Checked is out of date.
+// Confirming reports whether one of some shards has yet to book an extension that was confirmed on a figure.
+func (s *State) Confirming(shards []grid.Shard) bool {
+	return slices.ContainsFunc(s.desired.yields, func(y YieldWanted) bool {
+		return slices.Contains(shards, y.Shard) && !s.Added(y).Empty() && len(s.event(y.Event).order.Shown) > 0
+	})
+}
+
+// CheckAgain is the message that refuses an extension or a target whose Checked is out of date.
 const CheckAgain = "another change came while this extension was checked against the programme's limits; try again"
 
 func (r *Revise) apply(s *State, c *Command) (Outcome, error) {
@@ -214,6 +222,10 @@ func (e *event) changeResult(number int32, now protocol.Instant) schema.ChangeRe
 	former.revisions = e.revisions[:max(number-1, 1)]
 	result.FormerEnd, result.FormerRevision = former.latest().end.Start().Time(), len(former.revisions)
 	result.GivenUp = former.promises(commitment.Span{From: r.end, Until: former.latest().end})
+	if r.target != nil { // it is answered before the shards tell of its plans, and a repeat must get the same
+		result.Homes = 0
+		return result
+	}
 	if r.byMin > 0 {
 		booked := min(r.offer.Firm, e.extended(r))
 		result.BookedKW, result.MovingKW = booked.KW(), (e.extended(r) - booked).KW()

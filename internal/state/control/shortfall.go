@@ -64,7 +64,7 @@ func (e *event) promised() (promised commitment.Profile) {
 		}
 		if end = r.end; r.target.stands() {
 			promised = promised.Within(commitment.Span{From: e.order.Start, Until: r.target.From})
-			added = commitment.Flat(commitment.Span{From: r.target.From, Until: end}, r.target.Admitted)
+			added = r.target.Until(end)
 		}
 		promised = promised.Plus(added).Plus(r.joined).Within(commitment.Span{From: e.order.Start, Until: end})
 	}

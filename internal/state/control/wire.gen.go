@@ -5566,6 +5566,16 @@ func (m *Target) WriteWire(w *wire.Writer) {
 	if m.Reason != "" {
 		w.String(5, string(m.Reason))
 	}
+	w.Needs(8, "Target.Steps", func() {
+		if len(m.Steps) > 0 {
+			for i := range m.Steps {
+				at := w.Begin(6)
+				m.Steps[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -5582,6 +5592,11 @@ func (m *Target) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Decision)
 		case 5:
 			wire.ReadString(r, &m.Reason)
+		case 6:
+			next := wire.Next(r, &m.Steps)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -5595,6 +5610,7 @@ func (m *Target) ClearWire() {
 	wire.Zero(&m.Admitted)
 	wire.Zero(&m.Decision)
 	wire.Zero(&m.Reason)
+	wire.Zero(&m.Steps)
 }
 
 // WriteWire is for package wire.

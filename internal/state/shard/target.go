@@ -6,7 +6,7 @@ import (
 )
 
 // Target is the latest ask that was admitted for the rest of a running cut. It takes the place of the call's ask and its shape.
-// Sections were asked what they could give before it was committed, so their promises move with the order, and wait for no planning.
+// Sections planned any raise before it was committed, with no other change in between, so their promises move with the order.
 type Target struct {
 	// Revision is the one that set it.
 	Revision int32 `wire:"1"`
@@ -20,6 +20,16 @@ type TargetPart struct {
 	// Transformer is the section's first, which names it in any shard.
 	Transformer string         `wire:"1"`
 	Promised    protocol.Watts `wire:"2"`
+	// Steps, unless empty, takes the place of Promised, since the part is not the same in every minute.
+	Steps commitment.Profile `wire:"3,needs8"`
+}
+
+// Over returns the part in some of its target's minutes.
+func (p *TargetPart) Over(span commitment.Span) commitment.Profile {
+	if len(p.Steps) > 0 {
+		return p.Steps.Within(span)
+	}
+	return commitment.Flat(span, commitment.Watts(p.Promised))
 }
 
 // Brief returns the order without what it says of single sections, which each section's booking would otherwise carry for all.
@@ -35,10 +45,11 @@ func (a *applier) retarget(e *Event, had int32) {
 	if e.Target == nil || e.Target.Revision <= had {
 		return
 	}
-	parts := map[int32]commitment.Watts{}
+	parts := map[int32]commitment.Profile{}
 	for _, part := range e.Target.Parts {
 		if t, here := a.transformers[part.Transformer]; here {
-			parts[a.Transformers[t].Section] += commitment.Watts(part.Promised)
+			section := a.Transformers[t].Section
+			parts[section] = parts[section].Plus(part.Over(e.Target.Span))
 		}
 	}
 	before := commitment.Span{From: e.Start, Until: e.Target.From}
@@ -46,7 +57,7 @@ func (a *applier) retarget(e *Event, had int32) {
 	for i := range e.Commitments {
 		c := &e.Commitments[i]
 		span := commitment.Span{From: e.Target.From, Until: min(e.Target.Until, c.Cut.Until)}
-		part := min(parts[c.Section], a.Resources(span, a.Sections[c.Section].Transformers...).Rated)
-		c.Promised, c.Away = c.Promised.Within(before).Plus(commitment.Flat(span, part)), 0
+		rated := commitment.Flat(span, a.Resources(span, a.Sections[c.Section].Transformers...).Rated)
+		c.Promised, c.Away = c.Promised.Within(before).Plus(parts[c.Section].Within(span).Under(rated)), 0
 	}
 }

@@ -5462,6 +5462,16 @@ func (m *TargetPart) WriteWire(w *wire.Writer) {
 	if m.Promised != 0 {
 		w.Int(2, int64(m.Promised))
 	}
+	w.Needs(8, "TargetPart.Steps", func() {
+		if len(m.Steps) > 0 {
+			for i := range m.Steps {
+				at := w.Begin(3)
+				m.Steps[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -5472,6 +5482,11 @@ func (m *TargetPart) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Transformer)
 		case 2:
 			wire.ReadInt(r, &m.Promised)
+		case 3:
+			next := wire.Next(r, &m.Steps)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -5482,6 +5497,7 @@ func (m *TargetPart) ReadWire(r *wire.Reader) {
 func (m *TargetPart) ClearWire() {
 	wire.Zero(&m.Transformer)
 	wire.Zero(&m.Promised)
+	wire.Zero(&m.Steps)
 }
 
 // WriteWire is for package wire.

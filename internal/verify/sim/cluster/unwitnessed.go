@@ -86,8 +86,8 @@ func (c *clocks) releaseOne() {
 		if plan := c.harm.held[d.ID]; plan != nil && plan.End() > c.truth().Minute()+60 {
 			c.note("release")
 			c.office.insist("the release", func(ctx context.Context, b *backend.Backend) error {
-				released, err := b.Release(ctx, operatorName, d.Home, schema.Release{RequestID: "release", Force: true})
-				if err == nil && !released {
+				result, err := b.Release(ctx, operatorName, d.Home, schema.Release{RequestID: "release", Force: true})
+				if err == nil && !result.Released {
 					fail("%s follows plan %v, and its release found no plan", d.ID, plan.Version)
 				}
 				return err

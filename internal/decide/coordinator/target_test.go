@@ -1,0 +1,108 @@
+package coordinator
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/schema"
+)
+
+var rest = commitment.Span{From: 1000, Until: 1060}
+
+// halves returns a profile with one figure for each half of rest.
+func halves(first, second commitment.Watts) commitment.Profile {
+	middle := (rest.From + rest.Until) / 2
+	return commitment.Flat(commitment.Span{From: rest.From, Until: middle}, first).Plus(commitment.Flat(commitment.Span{From: middle, Until: rest.Until}, second))
+}
+
+func TestATargetsPartsAddUpAndStayWithinReach(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	some := func() commitment.Watts { return commitment.Watts(dice.IntN(2e6) * dice.IntN(2)) }
+	for round := range 4000 {
+		sections, asked, flat := make([]owner.SectionRest, 1+dice.IntN(8)), commitment.Watts(1+dice.IntN(10e6)), round%2 == 0
+		var promised commitment.Profile
+		var most commitment.Watts
+		for i := range sections {
+			s, first, second := &sections[i], some(), some()
+			if s.Most = some() + some(); flat {
+				second, s.Most = first, first+some()
+			}
+			s.Transformer, s.Steps = string(rune('a'+i)), halves(first, second)
+			promised, most = promised.Plus(s.Steps), most+s.Most
+		}
+		move := control.NewMove(rest, promised, asked, false)
+		lower := asked < promised.At(rest.From)
+		answer, parts := Divide(&move, sections)
+		if answer.Decision == schema.Refused {
+			if lower || flat && 100*most > 101*promised.At(rest.From) {
+				t.Fatalf("%+v of %d W got %+v", move, most, answer)
+			}
+			continue
+		}
+		var sum commitment.Profile
+		for _, s := range sections {
+			var own commitment.Profile
+			if i := slices.IndexFunc(parts, func(p shard.TargetPart) bool { return p.Transformer == s.Transformer }); i >= 0 {
+				own = parts[i].Over(rest)
+			}
+			gains := len(own.Over(s.Steps)) > 0
+			if top, _ := own.Within(move.Raised).Peak(); gains && (lower || top > s.Most) || flat && !lower && len(s.Steps.Over(own)) > 0 {
+				t.Fatalf("%+v got %v of %+v", s, own, move)
+			}
+			sum = sum.Plus(own)
+		}
+		switch {
+		case !slices.Equal(sum, answer.Until(rest.Until)), len(move.Kept().Over(sum)) > 0, answer.Admitted > asked,
+			lower && answer.Decision != schema.Admitted, flat && answer.Admitted != min(asked, most):
+			t.Fatalf("%+v of %d W got %+v, in parts of %v", move, most, answer, sum)
+		}
+	}
+}
+
+func TestATargetIsDivided(t *testing.T) {
+	type parts = []shard.TargetPart
+	for name, test := range map[string]struct {
+		a, b     owner.SectionRest
+		asked    commitment.Watts
+		shaped   bool
+		admitted commitment.Profile
+		want     parts
+	}{
+		"a raise counts what a section can no longer give": {
+			a: owner.SectionRest{Promised: 100e3, Most: 70e3}, b: owner.SectionRest{Promised: 100e3, Most: 150e3}, asked: 300e3,
+			admitted: halves(220e3, 220e3), want: parts{{Transformer: "a", Promised: 100e3}, {Transformer: "b", Promised: 120e3}},
+		},
+		"a lower target moves no kW to another feeder": {
+			a: owner.SectionRest{Steps: halves(70e3, 0)}, b: owner.SectionRest{Steps: halves(0, 70e3)}, asked: 60e3,
+			admitted: halves(60e3, 60e3), want: parts{{Transformer: "a", Steps: halves(60e3, 0)}, {Transformer: "b", Steps: halves(0, 60e3)}},
+		},
+		"a weak extension does not pull it down": {
+			a: owner.SectionRest{Steps: halves(248e3, 28e3), Most: 66e3}, asked: 200e3,
+			admitted: halves(200e3, 28e3), want: parts{{Transformer: "a", Promised: 28e3, Steps: halves(200e3, 28e3)}},
+		},
+		"nor does a raise that cannot be had": {
+			a: owner.SectionRest{Steps: halves(66e3, 10e3), Most: 17e3}, asked: 80e3,
+		},
+		"it takes the place of a shape's lower step": {
+			a: owner.SectionRest{Steps: halves(100e3, 0), Most: 70e3}, asked: 60e3, shaped: true,
+			admitted: halves(60e3, 60e3), want: parts{{Transformer: "a", Promised: 60e3}},
+		},
+		"it is taken first from homes that have left": {
+			a: owner.SectionRest{Promised: 100e3, Unfit: halves(100e3, 100e3)}, b: owner.SectionRest{Promised: 100e3}, asked: 80e3,
+			admitted: halves(80e3, 80e3), want: parts{{Transformer: "b", Promised: 80e3}},
+		},
+	} {
+		test.a.Transformer, test.b.Transformer = "a", "b"
+		move := control.NewMove(rest, test.a.Within(rest).Plus(test.b.Within(rest)), test.asked, test.shaped)
+		answer, got := Divide(&move, []owner.SectionRest{test.a, test.b})
+		if !slices.Equal(answer.Until(rest.Until), test.admitted) || !reflect.DeepEqual(got, test.want) {
+			t.Errorf("%s: it is admitted %+v, in parts of %v", name, answer, got)
+		}
+	}
+}
