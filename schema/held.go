@@ -98,13 +98,15 @@ func (s Sizing) Explain() string {
 
 // Ruling is an operator's answer to a doubt. It stands for good.
 type Ruling struct {
-	Event   protocol.EventID `json:"event"`
-	Answer  Answer           `json:"answer" enum:"made,cancelled,two_meters,one_meter,electric,gas"`
-	Homes   []string         `json:"homes,omitempty"`
-	Rows    int              `json:"rows" doc:"Those that were held when it was given. It also applies to any that are held later."`
-	HeldKWh float64          `json:"held_kwh"`
-	PaidKWh float64          `json:"paid_kwh" doc:"What it adds to those rows. Each gets the same share of its held_kwh."`
-	SizedBy Sizing           `json:"sized_by,omitempty" enum:"estimate,house_meters,operator"`
-	By      string           `json:"by"`
-	DryRun  bool             `json:"dry_run,omitempty"`
+	Event      protocol.EventID `json:"event"`
+	Answer     Answer           `json:"answer" enum:"made,cancelled,two_meters,one_meter,electric,gas"`
+	Homes      []string         `json:"homes,omitempty"`
+	Rows       int              `json:"rows" doc:"The held rows that it settles. Only cancelled can be given before they are all known, and it then applies to any that are held later."`
+	HeldKWh    float64          `json:"held_kwh"`
+	PaidKWh    float64          `json:"paid_kwh" doc:"What it adds to those rows. Each gets the same share of its held_kwh, up to its baseline."`
+	Holdouts   int              `json:"holdouts,omitempty" doc:"The rows among those of homes that were left out, which are held with their strata."`
+	HoldoutKWh float64          `json:"holdout_kwh,omitempty" doc:"Their part of paid_kwh, which is on top of what the others gave."`
+	SizedBy    Sizing           `json:"sized_by,omitempty" enum:"estimate,house_meters,operator"`
+	By         string           `json:"by"`
+	DryRun     bool             `json:"dry_run,omitempty"`
 }

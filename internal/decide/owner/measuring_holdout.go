@@ -24,9 +24,16 @@ func (o *Owner) freezeSamples() {
 	}
 }
 
-func (s *section) freezeSample(e *shard.Event, draw *shard.Draw) {
-	o, feeder := s.owner, s.stored().Feeder
-	f := settle.NewFreezing(draw.Seed, e.Cut(), len(draw.Transformers) > 0)
+// fixStrata tells the book the strata of a section's homes, as soon as that has drawn.
+func (s *section) fixStrata(e *shard.Event) {
+	if draw := e.Draw(s.index); draw != nil && s.owner.book.AwaitsStrata(e.Event, s.stored().Feeder) {
+		s.owner.book.SetStrata(e.Event, s.stored().Feeder, s.drawnFrom(e, draw))
+	}
+}
+
+// drawnFrom lists the section's homes that an event could leave out.
+func (s *section) drawnFrom(e *shard.Event, draw *shard.Draw) *settle.Freezing {
+	o, f := s.owner, settle.NewFreezing(draw.Seed, e.Cut(), len(draw.Transformers) > 0)
 	for _, t := range s.members {
 		for _, i := range o.transformers[t].homes {
 			if home := &o.state.Homes[i]; o.state.InScope(&e.Order, t) && o.stratum(home) != "" {
@@ -34,6 +41,11 @@ func (s *section) freezeSample(e *shard.Event, draw *shard.Draw) {
 			}
 		}
 	}
+	return f
+}
+
+func (s *section) freezeSample(e *shard.Event, draw *shard.Draw) {
+	o, feeder, f := s.owner, s.stored().Feeder, s.drawnFrom(e, draw)
 	// Once plans have acted, the state of a home tells which group it is in.
 	acted := e.ActsFrom != 0 && e.ActsFrom.Start() < o.started
 	for _, n := range s.neighbours(&e.Order, nil) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/holdout"
 	"northmere.example/rebound/internal/decide/settle"
@@ -28,6 +29,7 @@ func (o *Owner) measureEvents() {
 		for _, section := range e.Measured() {
 			if e.Unsettled(section) {
 				o.book.SetEvent(o.measured(e, section))
+				o.sections[section].fixStrata(e)
 			}
 		}
 	}
@@ -45,6 +47,7 @@ func (o *Owner) measured(e *shard.Event, section int32) settle.Event {
 	measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[section].Feeder, Start: e.Start, End: e.End, Admitted: narrow(peak), Promised: promised, Shed: e.Shed != ""}
 	measured.Undated, measured.Void = e.Undated, e.Void()
 	measured.Holds, measured.AskPerHome = !e.Denied, e.Asked()
+	measured.Stores = o.state.Level.Has(wire.Format8)
 	measured.Compares, measured.ActsFrom, measured.WantsMeters = e.Seed != 0, e.ActsFrom, e.Draw(section) != nil
 	if e.Shed != "" {
 		measured.Only = []string{e.Shed}

@@ -45,6 +45,13 @@ type account struct {
 	// sample is nil unless the section has a part in the event's holdout.
 	sample   *sample  `wire:"3300,since7"`
 	compared compared `wire:"3301,since7"`
+	// byStrata says that it was concluded by the rules of level 8, and stored has its rows from then on.
+	byStrata bool    `wire:"8700,since8"`
+	stored   *stored `wire:"8701,since8"`
+	// heldShare is as share, for the kWh that are held.
+	heldShare float64 `wire:"8703,since8"`
+	// drawn has the homes from which the section drew its part of the holdout, with no covariates.
+	drawn *sample `wire:"8702,since8"`
 	// apart is as SetApart last gave it.
 	apart map[string]bool `wire:"-"`
 }

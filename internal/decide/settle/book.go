@@ -53,6 +53,8 @@ type Event struct {
 	Void bool `wire:"1762,since6"`
 	// Holds means that what is in doubt is held for an operator's ruling. Below level 7 none can be given, and it is paid as estimated.
 	Holds bool `wire:"720,since7"`
+	// Stores means that the cluster is at level 8. Below that an older server may read the same figures, so they are concluded by its rules.
+	Stores bool `wire:"-"`
 	// WantsMeters means that its total goes by house meters, so that it waits for those of all its homes.
 	WantsMeters bool `wire:"-"`
 	// Compares means that some section may have a holdout for it. ActsFrom, unless zero, is when its plans began to act.

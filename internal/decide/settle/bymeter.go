@@ -25,6 +25,11 @@ func (h *meteredHome) step() protocol.Minute {
 	return Quarter
 }
 
+// first returns when the step that has minute m began.
+func (h *meteredHome) first(m protocol.Minute) protocol.Minute {
+	return m - (m-quarterOf(h.meter.offset))%h.step()
+}
+
 // reading returns the watt-hours of a home's meter, and of its devices, in the step that begins in minute m.
 func (w *weighing) reading(h *meteredHome, m protocol.Minute) (meter, devices float32, known bool) {
 	for quarter := m; quarter < m+h.step(); quarter += Quarter {
@@ -86,7 +91,7 @@ func (w *weighing) belied(h *meteredHome) bool {
 	var n, claimed, together, metered float64
 	var meterWas, devicesWere float32
 	var knew bool
-	for m := w.from - w.from%step; m < a.until(); m += step {
+	for m := h.first(w.from); m < a.until(); m += step {
 		meter, devices, known := w.reading(h, m)
 		if known && knew {
 			x, y := float64(devices-devicesWere), float64(meter-meterWas)
@@ -107,7 +112,7 @@ func (w *weighing) restRise(h *meteredHome) (watts, devicesBeside float32, known
 	a, step := w.account, h.step()
 	var inCut, outside float32
 	var cutMinutes, outsideMinutes protocol.Minute
-	for m := w.from - w.from%step; m < a.End+beside; m += step {
+	for m := h.first(w.from); m < a.End+beside; m += step {
 		meter, devices, read := w.reading(h, m)
 		switch overlap := min(m+step, a.End) - max(m, a.Start); {
 		case overlap > 0 && !read:

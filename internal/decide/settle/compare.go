@@ -171,7 +171,7 @@ func (s *sheet) sampledHomes(d *draft, asOf protocol.Instant) []holdout.Home {
 	for i := 0; len(lengths) > 0 && i < len(a.sample.homes); i++ {
 		h := &a.sample.homes[i]
 		stays := s.staysOf(h.home)
-		if h.dropped || len(stays) == 0 || slices.ContainsFunc(stays, a.interrupts) {
+		if h.dropped || len(stays) == 0 || !a.byStrata && slices.ContainsFunc(stays, a.interrupts) {
 			continue
 		}
 		home := holdout.Home{Home: h.home, Stratum: a.sample.strata[h.stratum], Unit: h.home, Quarters: make([]float64, len(lengths))}
@@ -207,6 +207,15 @@ func (s *sheet) sampledHomes(d *draft, asOf protocol.Instant) []holdout.Home {
 	return append(left, rest...)
 }
 
+// closeSample writes down which homes the holdout does not speak for, since an archive has too little of their stays to tell.
+func (s *sheet) closeSample(a *account) {
+	for i := 0; a.sample != nil && i < len(a.sample.homes); i++ {
+		h := &a.sample.homes[i]
+		stays := s.staysOf(h.home)
+		h.dropped = h.dropped || !slices.ContainsFunc(stays, a.measures) || slices.ContainsFunc(stays, a.interrupts)
+	}
+}
+
 // interrupts reports whether a stay begins or ends in the cut, or shows that its home had gone by then. No draw has a say in that.
 func (a *account) interrupts(e *entry) bool {
 	inCut := func(at protocol.Instant) bool { return at > a.Start.Start() && at < a.End.Start() }
@@ -236,11 +245,17 @@ func (a *account) periodsOf(place int, kW float64, lengths []float64) []float64 
 func (a *account) readMeter(home *holdout.Home, stays []*entry) {
 	const hoursBefore = 2
 	meter := a.meterOf(home.Home)
-	if meter == nil || !a.final || meter.longest > Quarter && (a.Start%meter.longest != 0 || a.End%meter.longest != 0) {
+	if meter == nil || !a.final {
+		return
+	}
+	if !a.byStrata { // those were read by the hours of UTC
+		meter = &houseMeter{channels: meter.channels, longest: meter.longest}
+	}
+	if meter.longest > Quarter && (meter.uneven || meter.began(a.Start) != a.Start || meter.began(a.End) != a.End) {
 		return
 	}
 	var before, read, unseen float64
-	last := a.sample.frozenAt - a.sample.frozenAt%meter.longest
+	last := meter.began(a.sample.frozenAt)
 	for m := last - 60*hoursBefore; m < last; m += Quarter {
 		if wh, has := meter.at(m); has {
 			before, read = before+float64(wh), read+float64(Quarter)

@@ -21,8 +21,9 @@ func (b *Book) concludeDue(sheets []*sheet, held forecast.Held) {
 	passed, concluded := b.now.Add(-b.unproven).Minute(), map[protocol.EventID][]*account{}
 	for _, s := range sheets {
 		for _, a := range s.accounts {
-			heard := min(a.confirmed, passed) >= a.until() || passed >= a.until()+Patience+b.missed(a.ID)
-			if !a.final && !a.Undated && heard && (passed >= a.until()+MeterPatience || !s.awaitsMeters(a)) {
+			waited := passed - a.until() - b.missed(a.ID)
+			heard := min(a.confirmed, passed) >= a.until() || waited >= Patience
+			if !a.final && !a.Undated && heard && (waited >= MeterPatience || !s.awaitsMeters(a)) {
 				b.conclude(s, a, held)
 				concluded[a.ID] = append(concluded[a.ID], a)
 			}
@@ -31,7 +32,10 @@ func (b *Book) concludeDue(sheets []*sheet, held forecast.Held) {
 	for id, accounts := range concluded {
 		pools := poolsOf(b.claims(id, held))
 		for _, a := range accounts {
-			a.share = pools[a].share()
+			if a.share = pools[a].sure.share(); a.byStrata {
+				a.heldShare = pools[a].held.share()
+				b.store(b.sheet(a.Feeder), a, held)
+			}
 		}
 	}
 }
@@ -65,6 +69,8 @@ func (b *Book) conclude(s *sheet, a *account, held forecast.Held) {
 	s.weigh(d, a.until().Start())
 	s.discountIdle(d, a.End.Start())
 	s.keep(d)
+	s.closeSample(a)
+	a.byStrata = a.Stores
 	a.final, a.pooled, a.byCut, a.evidenced, a.uncommitted = true, true, true, true, true
 }
 

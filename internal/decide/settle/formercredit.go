@@ -1,5 +1,7 @@
 package settle
 
+import "northmere.example/rebound/schema"
+
 // standing is what a home's devices in one section did together.
 type standing struct {
 	kWh float64
@@ -49,4 +51,47 @@ func asMeasured(claims []claim) (parts []Part) {
 		}
 	}
 	return parts
+}
+
+// stratumMeans is the holdout's pay in an event that was concluded before level 8, so it must not change. It gives each part of a home
+// that was left out the mean credit of the other homes of its stratum in its section. Rows has the credits of the homes that have not moved.
+func stratumMeans(claims []claim, rows []schema.Settlement, movers map[string]bool) {
+	type stratum struct {
+		account *account
+		number  int
+	}
+	const whole = -1 // stands in for a stratum that has no other homes, or is not known
+	type mean struct{ kWh, homes float64 }
+	credits, means := make(map[string]float64, len(rows)), map[stratum]mean{}
+	for _, row := range rows {
+		credits[row.Home] = max(row.ReductionKWh, 0)
+	}
+	strataOf := func(c *claim) []stratum {
+		if h := c.account.sample.find(c.Home); h != nil {
+			return []stratum{{c.account, h.stratum}, {c.account, whole}}
+		}
+		return []stratum{{c.account, whole}}
+	}
+	for i := range claims {
+		c := &claims[i]
+		drawnFrom := c.account.sample == nil || c.account.sample.find(c.Home) != nil
+		if c.row.leftOut || movers[c.Home] || !drawnFrom || i > 0 && claims[i-1].Home == c.Home {
+			continue
+		}
+		for _, s := range strataOf(c) {
+			means[s] = mean{means[s].kWh + credits[c.Home], means[s].homes + 1}
+		}
+	}
+	for i := range claims {
+		c := &claims[i]
+		if !c.row.leftOut || c.Terms == nil {
+			continue
+		}
+		for _, s := range strataOf(c) {
+			if m := means[s]; m.homes > 0 {
+				c.Terms.Mean = m.kWh / m.homes
+				break
+			}
+		}
+	}
 }

@@ -42,6 +42,35 @@ func (r *row) stake(a *account) (doubt schema.Doubt, less, more float64) {
 	return "", 0, 0
 }
 
+// doubtApart returns the doubt for which some of a home's figure is set apart, if any. That is the first of schema.Questions that it has.
+func doubtApart(parts []Part) schema.Doubt {
+	for _, q := range schema.Questions {
+		if slices.ContainsFunc(parts, func(p Part) bool { return p.apart(q.Doubt) != 0 }) {
+			return q.Doubt
+		}
+	}
+	return ""
+}
+
+// apart returns the kWh of a part's figure that are set apart for a doubt.
+func (p *Part) apart(doubt schema.Doubt) float64 {
+	if p.Terms == nil || !p.Terms.Apart || p.Terms.Doubt != doubt {
+		return 0
+	}
+	return p.Terms.Less
+}
+
+// holdApart holds what a home's figure has set apart, in a row that has been credited without it.
+func holdApart(home *schema.Settlement, f *figure, doubt schema.Doubt) {
+	kWh := f.held
+	if !f.chose {
+		kWh *= f.heldShare
+	}
+	if f.gave && kWh >= leastHeld {
+		home.HeldFor, home.HeldKWh = doubt, kWh
+	}
+}
+
 // hold leaves out of a home's row what is in doubt, given its parts. A row has one doubt at most, which is the first of schema.Questions.
 func hold(home *schema.Settlement, parts []Part) {
 	for _, q := range schema.Questions {
@@ -69,13 +98,20 @@ func hold(home *schema.Settlement, parts []Part) {
 	}
 }
 
-// Release gives a held row a share of what was held, by an operator's answer. Nobody is paid for more than the baseline that the row would then have.
+// Payable returns what a held row gets of a share of its held kWh. Nobody is paid for more than the baseline that the row would then have.
+func Payable(row *schema.Settlement, share float64) float64 {
+	if row.HeldFor == schema.DoubtTwinMeters {
+		return share * row.HeldKWh
+	}
+	return min(share*row.HeldKWh, max(row.HeldKWh, row.ActualKWh))
+}
+
+// Release gives a held row a share of what was held, by an operator's answer.
 func Release(row *schema.Settlement, answer schema.Answer, share float64) {
-	paid := share * row.HeldKWh
+	paid := Payable(row, share)
 	if row.HeldFor == schema.DoubtTwinMeters {
 		row.BaselineKWh += paid
 	} else {
-		paid = min(paid, max(row.HeldKWh, row.ActualKWh))
 		row.ActualKWh -= paid
 		row.ReboundKWh -= min(max(row.ReboundKWh, 0), row.HeldKWh-paid) // the total that the device reported stays as it is
 	}

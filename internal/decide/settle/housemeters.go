@@ -23,6 +23,34 @@ type houseMeter struct {
 	channels []channel `wire:"2"`
 	// longest is the length of its longest reading, and at least a Quarter.
 	longest protocol.Minute `wire:"3"`
+	// Those readings begin offset minutes after a multiple of their length, as by the local hour in a zone that is on the half hour.
+	// uneven says that not all do, or that they do not begin on a quarter hour.
+	offset protocol.Minute `wire:"8700,since8"`
+	uneven bool            `wire:"8701,since8"`
+}
+
+// began returns when the longest reading that has minute m began.
+func (h *houseMeter) began(m protocol.Minute) protocol.Minute { return m - (m-h.offset)%h.longest }
+
+// noteReading takes the length and the start of one.
+func (h *houseMeter) noteReading(length, from protocol.Minute) {
+	if length > Quarter {
+		h.uneven = h.uneven || from%Quarter != 0 || h.longest > Quarter && (from-h.offset)%min(length, h.longest) != 0
+		if length >= h.longest {
+			h.offset = from % length
+		}
+	}
+	h.longest = max(h.longest, length, Quarter)
+}
+
+// covers reports whether every quarter hour of a span has been read.
+func (h *houseMeter) covers(from, until protocol.Minute) bool {
+	for m := quarterOf(from + Quarter - 1); m < until; m += Quarter {
+		if _, read := h.at(m); !read {
+			return false
+		}
+	}
+	return true
 }
 
 // channel is what one meter counted in one direction: watt-hours by the quarter hour, or Unread.
@@ -127,7 +155,8 @@ func (a *account) takeReadings(meter *grid.HouseReadings, readings iter.Seq[inta
 				if !found {
 					a.meters = slices.Insert(a.meters, i, &houseMeter{home: meter.Home})
 				}
-				c, a.meters[i].longest = a.meters[i].channelOf(meter), max(a.meters[i].longest, meter.Interval, Quarter)
+				c = a.meters[i].channelOf(meter)
+				a.meters[i].noteReading(meter.Interval, r.From)
 			}
 			c.set(quarter, wholeWattHours(wh))
 		}
@@ -135,9 +164,36 @@ func (a *account) takeReadings(meter *grid.HouseReadings, readings iter.Seq[inta
 }
 
 // awaitsMeters reports whether an account has figures that house meters would mend, and those are on their way.
+// Readings come in any order, so a street has been read only once most of the meters that are wanted there have the hours around the cut.
 func (s *sheet) awaitsMeters(a *account) bool {
-	return slices.ContainsFunc(s.entries, func(e *entry) bool {
+	type street struct {
+		whole, partial int
+		passed         bool // its newest readings are from after the event's, so it may have sent none of those
+	}
+	streets := map[string]street{}
+	for _, e := range s.entries {
 		r := e.findRow(a.ID)
-		return r != nil && e.left == 0 && (a.WantsMeters || r.served && r.lacksFigures()) && e.housesRead > a.Start-2*protocol.Horizon && e.housesRead < a.End+beside
-	})
+		if r == nil || e.left != 0 || !a.WantsMeters && (!r.served || !r.lacksFigures()) || e.housesRead <= a.Start-2*protocol.Horizon {
+			continue
+		}
+		if e.housesRead < a.End+beside {
+			return true
+		}
+		t := streets[e.transformer]
+		switch meter := a.meterOf(e.home); {
+		case meter == nil:
+			t.passed = e.housesRead > a.until()
+		case meter.covers(max(a.Start-beside, min(e.from.Minute(), a.Start)), a.End+beside):
+			t.whole++
+		default:
+			t.partial++
+		}
+		streets[e.transformer] = t
+	}
+	for _, t := range streets {
+		if t.partial > t.whole || t.passed && t.whole == 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -144,6 +144,8 @@ func (b *Book) SetSample(id protocol.EventID, feeder string, f *Freezing) {
 	a := b.account(id, feeder)
 	for i := range f.homes {
 		h := &f.homes[i] // as a save would have them
+		// One that has come since the draw had no chance of being left out here.
+		h.dropped = h.dropped || a.drawn != nil && a.drawn.find(h.home) == nil
 		h.mean, h.power, h.cold, h.later = float32(int(h.mean)), float32(int(h.power)), float32(int(h.cold)), float32(int(h.later))
 	}
 	if a.sample = &f.sample; f.frozenAt == 0 {

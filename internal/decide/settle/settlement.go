@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
@@ -10,47 +11,116 @@ import (
 
 // Part is one device's figures for one stay behind a transformer.
 type Part struct {
-	schema.Settlement
+	schema.Settlement `wire:"1"`
 	// Served means that it held a plan for the event.
-	Served bool
+	Served bool `wire:"2"`
 	// Since is when it moved there, or zero.
-	Since protocol.Instant
+	Since protocol.Instant `wire:"3"`
 	// After means that this was after the cut. The home's row stays where it was.
-	After bool `json:",omitempty"`
+	After bool `wire:"4" json:",omitempty"`
 	// Terms is nil if its reduction is a credit already. Otherwise that is as measured, and Join credits the home as a whole.
-	Terms *Terms `json:",omitempty"`
+	Terms *Terms `wire:"5" json:",omitempty"`
+	Place `wire:"6"`
 }
 
-// Settlements returns the figures of each home that held a plan for an event, in order of home. A home
+// Row is a home's settlement, before the event's holdout and rulings have a say.
+type Row struct {
+	schema.Settlement
+	Place
+	// Excused says that it was left out, and would have had no part in the event anyway.
+	Excused bool `json:",omitempty"`
+}
+
+// Apart reports whether a row depends on others, or on a ruling.
+func (r *Row) Apart() bool { return r.HeldFor != "" || r.RestsOn == schema.RestsOnStratumMean }
+
+// Settlements is Rows, in the API's terms.
+func (b *Book) Settlements(id protocol.EventID, held forecast.Held) (homes []schema.Settlement, moved []Part) {
+	rows, moved := b.Rows(id, held)
+	return Settlements(rows), moved
+}
+
+// Settlements puts rows in the API's terms.
+func Settlements(rows []Row) (homes []schema.Settlement) {
+	for i := range rows {
+		homes = append(homes, rows[i].Settlement)
+	}
+	return homes
+}
+
+// Rows returns the figures of each home that held a plan for an event or was left out, in order of home. A home
 // that has moved may have figures in other shards too, so it comes as parts instead, for Join.
 // A row has a feeder only if it is final, and then not always.
-func (b *Book) Settlements(id protocol.EventID, held forecast.Held) (homes []schema.Settlement, moved []Part) {
+func (b *Book) Rows(id protocol.EventID, held forecast.Held) (homes []Row, moved []Part) {
+	var claims []claim
+	if slices.ContainsFunc(b.sheets, func(s *sheet) bool { return s.account(id) != nil && s.account(id).stored == nil }) {
+		claims = b.claims(id, held)
+	}
+	movers, pools, byAccount := b.movers(id), poolsOf(claims), map[*account][]claim{}
+	for _, c := range claims {
+		if c.Terms != nil && !c.account.final {
+			c.Terms.Share, c.Terms.HeldShare = pools[c.account].sure.share(), pools[c.account].held.share()
+		}
+		byAccount[c.account] = append(byAccount[c.account], c)
+	}
+	if slices.ContainsFunc(claims, func(c claim) bool { return c.row.leftOut && !c.account.stores() }) {
+		var stayed []Part
+		for _, c := range claims {
+			if !movers[c.Home] {
+				stayed = append(stayed, c.Part)
+			}
+		}
+		stratumMeans(claims, Join(stayed), movers) // the parts share their terms with the claims
+	}
+	for _, s := range b.sheets {
+		var rows []Row
+		var parts []Part
+		switch a := s.account(id); {
+		case a == nil || a.Void:
+		case a.stored != nil:
+			rows, parts = b.storedRows(s, a)
+		default:
+			rows, parts = s.divide(a, byAccount[a], movers)
+		}
+		homes, moved = append(homes, rows...), append(moved, parts...)
+	}
+	slices.SortStableFunc(homes, func(a, b Row) int { return cmp.Compare(a.Home, b.Home) })
+	slices.SortStableFunc(moved, func(a, b Part) int { return comparePart(&a, &b) })
+	// A stay that began after its home's row was stored has no say in it.
+	moved = slices.DeleteFunc(moved, func(p Part) bool {
+		_, has := slices.BinarySearchFunc(homes, p.Home, func(r Row, home string) int { return cmp.Compare(r.Home, home) })
+		return has
+	})
+	return homes, moved
+}
+
+// movers returns the homes that may have figures for an event in more than one section.
+func (b *Book) movers(id protocol.EventID) map[string]bool {
 	movers := map[string]bool{}
 	for _, s := range b.sheets {
-		unpaid := s.account(id) != nil && !s.account(id).credited
+		a := s.account(id)
 		for _, e := range s.entries {
-			if e.since != 0 || e.left != 0 || e.roams && unpaid {
+			if e.since != 0 || e.left != 0 || e.roams && a != nil && !a.credited {
 				movers[e.home] = true
 			}
 		}
 	}
-	var parts []Part
-	claims := b.claims(id, held)
-	pools := poolsOf(claims)
+	return movers
+}
+
+// divide joins an account's claims into rows, but for those of movers.
+func (s *sheet) divide(a *account, claims []claim, movers map[string]bool) (homes []Row, moved []Part) {
+	var stayed []Part
+	measured := make(map[string]bool, len(claims))
 	for _, c := range claims {
-		if c.Terms != nil && !c.account.final {
-			c.Terms.Share = pools[c.account].share()
-		}
-		if movers[c.Home] {
+		if measured[c.Home] = true; movers[c.Home] {
 			moved = append(moved, c.Part)
 		} else {
-			parts = append(parts, c.Part)
+			stayed = append(stayed, c.Part)
 		}
 	}
-	if slices.ContainsFunc(claims, func(c claim) bool { return c.row.leftOut }) {
-		stratumMeans(claims, Join(parts), movers) // the parts share their terms with the claims
-	}
-	return Join(parts), moved
+	stays := func(home string) bool { return measured[home] || !movers[home] && len(s.staysOf(home)) > 0 }
+	return JoinRows(stayed), append(moved, a.vacated(stays)...)
 }
 
 // claims returns an event's parts in every section.
@@ -89,22 +159,26 @@ func (b *Book) claimsIn(s *sheet, a *account, held forecast.Held) (claims []clai
 			r.judge(&a.Event, b.roll.Facts(e.slot).Episodes, b.roll.Role(e.slot, a.ID))
 		}
 		part := r.part(e, a)
-		// A new owner has yet to take up a stay whose beginning was not saved.
-		if b.roll != nil && e.passedOn && b.latest(e.slot) == e && max(e.at.Minute(), r.through) < a.until() {
-			part.Final = false
-		}
+		part.Final = part.Final && !b.awaitsNextStay(e, a)
 		claims = append(claims, claim{Part: part, row: r, account: a})
 	}
 	return claims
+}
+
+// awaitsNextStay reports whether a new owner has yet to take up a device's next stay in an event, whose beginning was not saved.
+func (b *Book) awaitsNextStay(e *entry, a *account) bool {
+	r := e.findRow(a.ID)
+	return r != nil && b.roll != nil && e.passedOn && b.latest(e.slot) == e && max(e.at.Minute(), r.through) < a.until()
 }
 
 func (r *row) part(e *entry, a *account) Part {
 	terms := &Terms{Device: e.device, Void: r.void(), Freed: r.freed, Gave: r.gave, Chose: r.overrode || r.raised || r.basis == byEstimate && r.frozen.minutes > 0 || r.basis == byHouseMeter, Share: a.share}
 	terms.Presumed, terms.LeftOut, terms.Excused = r.presumed && a.Holds, r.leftOut, r.leftOut && (r.excused || r.freed)
 	terms.Doubt, terms.Less, terms.More = r.stake(a)
+	terms.Apart, terms.HeldShare = a.stores(), a.heldShare
 	byCut := a.byCut || !a.final
 	terms.Idle = byCut && e.from >= a.End.Start() && r.brought == nil && !r.adopted
-	return Part{Served: r.served && !r.late, Since: e.since, After: byCut && e.since >= a.End.Start(), Terms: terms, Settlement: schema.Settlement{
+	return Part{Served: r.served && !r.late, Since: e.since, After: byCut && e.since >= a.End.Start(), Terms: terms, Place: a.placeOf(e.home), Settlement: schema.Settlement{
 		Event: r.event, Home: e.home, Transformer: e.transformer, Feeder: a.feederOf(e.transformer),
 		BaselineKWh: float64(r.baseline) / perKWh, ActualKWh: float64(r.actual) / perKWh, OtherEventsKWh: float64(r.elsewhere) / perKWh,
 		ReductionKWh: float64(r.baseline-r.actual-r.elsewhere) / perKWh, ReboundKWh: float64(r.rebound) / perKWh,
@@ -112,9 +186,12 @@ func (r *row) part(e *entry, a *account) Part {
 	}}
 }
 
-// Join returns one row for each home in which some device served, or that was left out, in order of home. It is the whole
-// home's, as the event's report counts it, under the transformer that it was last behind in the cut. Join reorders the parts.
-func Join(parts []Part) (homes []schema.Settlement) {
+// Join is JoinRows, in the API's terms.
+func Join(parts []Part) []schema.Settlement { return Settlements(JoinRows(parts)) }
+
+// JoinRows returns one row for each home in which some device served, or that was left out, in order of home. It is the whole
+// home's, as the event's report counts it, under the transformer that it was last behind in the cut. It reorders the parts.
+func JoinRows(parts []Part) (homes []Row) {
 	slices.SortStableFunc(parts, func(a, b Part) int { return comparePart(&a, &b) })
 	for len(parts) > 0 {
 		home := Part{Settlement: schema.Settlement{Event: parts[0].Event, Home: parts[0].Home, Final: true}}
@@ -125,22 +202,28 @@ func Join(parts []Part) (homes []schema.Settlement) {
 			}
 		}
 		own := all[:len(all)-len(parts)]
-		measured := figureOf(own)
+		measured, doubt := figureOf(own), doubtApart(own)
+		home.ActualKWh += measured.held
 		if measured.gave {
 			home.PooledKWh = measured.kWh - measured.credit()
 		}
 		home.ReductionKWh += measured.credit()
 		home.UnearnedKWh = tidy(home.BaselineKWh - home.ActualKWh - home.OtherEventsKWh - home.PooledKWh - home.ReductionKWh)
-		mean, leftOut := leftOutCredit(own)
+		mean, leftOut, excused := leftOutCredit(own)
 		if leftOut = leftOut && !home.Served; leftOut {
 			home.ReductionKWh, home.HoldoutKWh, home.RestsOn = mean, mean, schema.RestsOnStratumMean
 		}
-		if hold(&home.Settlement, own); !home.Final {
+		if doubt == "" {
+			hold(&home.Settlement, own)
+		} else if !leftOut {
+			holdApart(&home.Settlement, &measured, doubt)
+		}
+		if !home.Final {
 			home.Feeder = ""
 		}
 		listed := func(p Part) bool { return p.Served && (p.Terms == nil || !p.Terms.Presumed) }
 		if leftOut || home.Served && (home.HeldFor != "" || slices.ContainsFunc(own, listed)) {
-			homes = append(homes, home.Settlement)
+			homes = append(homes, Row{home.Settlement, home.Place, leftOut && excused})
 		}
 	}
 	return homes
@@ -155,7 +238,7 @@ func tidy(kWh float64) float64 {
 }
 
 func (p *Part) add(later *Part) {
-	if !later.After || p.Transformer == "" {
+	if p.Place = cmp.Or(p.Place, later.Place); later.Transformer != "" && (!later.After || p.Transformer == "") {
 		p.Transformer, p.Feeder = later.Transformer, later.Feeder
 	}
 	p.BaselineKWh += later.BaselineKWh

@@ -4,12 +4,17 @@ package settle
 
 import (
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/state/public"
 )
 
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Event),
+		new(Part),
+		new(Place),
+		new(Stratum),
+		new(Terms),
 		new(account),
 		new(bystanders),
 		new(channel),
@@ -27,6 +32,8 @@ func WireMessages() []wire.Message {
 		new(sample),
 		new(sampled),
 		new(sheet),
+		new(stored),
+		new(storedRow),
 		new(timing),
 		new(totals),
 		new(trace),
@@ -140,6 +147,245 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.Holds)
 	wire.Zero(&m.Void)
 	wire.Zero(&m.Compares)
+}
+
+// WriteWire is for package wire.
+func (m *Part) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		(*public.Settlement)(&m.Settlement).WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Served {
+		w.Bool(2, bool(m.Served))
+	}
+	if m.Since != 0 {
+		w.Int(3, int64(m.Since))
+	}
+	if m.After {
+		w.Bool(4, bool(m.After))
+	}
+	if m.Terms != nil {
+		at := w.Begin(5)
+		m.Terms.WriteWire(w)
+		w.End(at)
+	}
+	{
+		at := w.Enter(6)
+		m.Place.WriteWire(w)
+		w.Leave(6, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Part) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			(*public.Settlement)(&m.Settlement).ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadBool(r, &m.Served)
+		case 3:
+			wire.ReadInt(r, &m.Since)
+		case 4:
+			wire.ReadBool(r, &m.After)
+		case 5:
+			wire.New(&m.Terms)
+			end := r.Enter()
+			m.Terms.ReadWire(r)
+			r.Leave(end)
+		case 6:
+			end := r.Enter()
+			m.Place.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Part) ClearWire() {
+	(*public.Settlement)(&m.Settlement).ClearWire()
+	wire.Zero(&m.Served)
+	wire.Zero(&m.Since)
+	wire.Zero(&m.After)
+	wire.Zero(&m.Terms)
+	m.Place.ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *Place) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Stratum.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Drawn {
+		w.Bool(2, bool(m.Drawn))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Place) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Stratum.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadBool(r, &m.Drawn)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Place) ClearWire() {
+	m.Stratum.ClearWire()
+	wire.Zero(&m.Drawn)
+}
+
+// WriteWire is for package wire.
+func (m *Stratum) WriteWire(w *wire.Writer) {
+	if m.Section != "" {
+		w.String(1, string(m.Section))
+	}
+	if m.Equipment != "" {
+		w.String(2, string(m.Equipment))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Stratum) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Section)
+		case 2:
+			wire.ReadString(r, &m.Equipment)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Stratum) ClearWire() {
+	wire.Zero(&m.Section)
+	wire.Zero(&m.Equipment)
+}
+
+// WriteWire is for package wire.
+func (m *Terms) WriteWire(w *wire.Writer) {
+	if m.Device != "" {
+		w.String(1, string(m.Device))
+	}
+	if m.Void {
+		w.Bool(2, bool(m.Void))
+	}
+	if m.Freed {
+		w.Bool(3, bool(m.Freed))
+	}
+	if m.Gave {
+		w.Bool(4, bool(m.Gave))
+	}
+	if m.Chose {
+		w.Bool(5, bool(m.Chose))
+	}
+	if m.Idle {
+		w.Bool(6, bool(m.Idle))
+	}
+	if m.Share != 0 {
+		w.Float64(7, float64(m.Share))
+	}
+	if m.Presumed {
+		w.Bool(8, bool(m.Presumed))
+	}
+	if m.Doubt != "" {
+		w.String(9, string(m.Doubt))
+	}
+	if m.Less != 0 {
+		w.Float64(10, float64(m.Less))
+	}
+	if m.More != 0 {
+		w.Float64(11, float64(m.More))
+	}
+	if m.Apart {
+		w.Bool(12, bool(m.Apart))
+	}
+	if m.HeldShare != 0 {
+		w.Float64(13, float64(m.HeldShare))
+	}
+	if m.LeftOut {
+		w.Bool(14, bool(m.LeftOut))
+	}
+	if m.Excused {
+		w.Bool(15, bool(m.Excused))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Terms) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Device)
+		case 2:
+			wire.ReadBool(r, &m.Void)
+		case 3:
+			wire.ReadBool(r, &m.Freed)
+		case 4:
+			wire.ReadBool(r, &m.Gave)
+		case 5:
+			wire.ReadBool(r, &m.Chose)
+		case 6:
+			wire.ReadBool(r, &m.Idle)
+		case 7:
+			wire.ReadFloat64(r, &m.Share)
+		case 8:
+			wire.ReadBool(r, &m.Presumed)
+		case 9:
+			wire.ReadString(r, &m.Doubt)
+		case 10:
+			wire.ReadFloat64(r, &m.Less)
+		case 11:
+			wire.ReadFloat64(r, &m.More)
+		case 12:
+			wire.ReadBool(r, &m.Apart)
+		case 13:
+			wire.ReadFloat64(r, &m.HeldShare)
+		case 14:
+			wire.ReadBool(r, &m.LeftOut)
+		case 15:
+			wire.ReadBool(r, &m.Excused)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Terms) ClearWire() {
+	wire.Zero(&m.Device)
+	wire.Zero(&m.Void)
+	wire.Zero(&m.Freed)
+	wire.Zero(&m.Gave)
+	wire.Zero(&m.Chose)
+	wire.Zero(&m.Idle)
+	wire.Zero(&m.Share)
+	wire.Zero(&m.Presumed)
+	wire.Zero(&m.Doubt)
+	wire.Zero(&m.Less)
+	wire.Zero(&m.More)
+	wire.Zero(&m.Apart)
+	wire.Zero(&m.HeldShare)
+	wire.Zero(&m.LeftOut)
+	wire.Zero(&m.Excused)
 }
 
 // WriteWire is for package wire.
@@ -300,6 +546,30 @@ func (m *account) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(8) {
+		if m.byStrata {
+			w.Bool(8700, bool(m.byStrata))
+		}
+	}
+	if w.Has(8) {
+		if m.stored != nil {
+			at := w.Begin(8701)
+			m.stored.WriteWire(w)
+			w.End(at)
+		}
+	}
+	if w.Has(8) {
+		if m.drawn != nil {
+			at := w.Begin(8702)
+			m.drawn.WriteWire(w)
+			w.End(at)
+		}
+	}
+	if w.Has(8) {
+		if m.heldShare != 0 {
+			w.Float64(8703, float64(m.heldShare))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -410,6 +680,20 @@ func (m *account) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*next).ReadWire(r)
 			r.Leave(end)
+		case 8700:
+			wire.ReadBool(r, &m.byStrata)
+		case 8701:
+			wire.New(&m.stored)
+			end := r.Enter()
+			m.stored.ReadWire(r)
+			r.Leave(end)
+		case 8702:
+			wire.New(&m.drawn)
+			end := r.Enter()
+			m.drawn.ReadWire(r)
+			r.Leave(end)
+		case 8703:
+			wire.ReadFloat64(r, &m.heldShare)
 		default:
 			r.Skip()
 		}
@@ -438,6 +722,10 @@ func (m *account) ClearWire() {
 	m.compared.ClearWire()
 	wire.Zero(&m.evidenced)
 	wire.Zero(&m.meters)
+	wire.Zero(&m.byStrata)
+	wire.Zero(&m.stored)
+	wire.Zero(&m.drawn)
+	wire.Zero(&m.heldShare)
 }
 
 // FinishWire is for package wire.
@@ -1046,6 +1334,16 @@ func (m *houseMeter) WriteWire(w *wire.Writer) {
 	if m.longest != 0 {
 		w.Int(3, int64(m.longest))
 	}
+	if w.Has(8) {
+		if m.offset != 0 {
+			w.Int(8700, int64(m.offset))
+		}
+	}
+	if w.Has(8) {
+		if m.uneven {
+			w.Bool(8701, bool(m.uneven))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1061,6 +1359,10 @@ func (m *houseMeter) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 3:
 			wire.ReadInt(r, &m.longest)
+		case 8700:
+			wire.ReadInt(r, &m.offset)
+		case 8701:
+			wire.ReadBool(r, &m.uneven)
 		default:
 			r.Skip()
 		}
@@ -1072,6 +1374,8 @@ func (m *houseMeter) ClearWire() {
 	wire.Zero(&m.home)
 	wire.Zero(&m.channels)
 	wire.Zero(&m.longest)
+	wire.Zero(&m.offset)
+	wire.Zero(&m.uneven)
 }
 
 // WriteWire is for package wire.
@@ -1697,6 +2001,86 @@ func (m *sheet) ClearWire() {
 	wire.Zero(&m.accounts)
 	wire.Zero(&m.entries)
 	wire.Zero(&m.through)
+}
+
+// WriteWire is for package wire.
+func (m *stored) WriteWire(w *wire.Writer) {
+	if len(m.rows) > 0 {
+		for i := range m.rows {
+			at := w.Begin(1)
+			m.rows[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.moved) > 0 {
+		for i := range m.moved {
+			at := w.Begin(2)
+			m.moved[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *stored) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.rows)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			next := wire.Next(r, &m.moved)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *stored) ClearWire() {
+	wire.Zero(&m.rows)
+	wire.Zero(&m.moved)
+}
+
+// WriteWire is for package wire.
+func (m *storedRow) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		(*public.Settlement)(&m.Settlement).WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.excused {
+		w.Bool(2, bool(m.excused))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *storedRow) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			(*public.Settlement)(&m.Settlement).ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadBool(r, &m.excused)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *storedRow) ClearWire() {
+	(*public.Settlement)(&m.Settlement).ClearWire()
+	wire.Zero(&m.excused)
 }
 
 // WriteWire is for package wire.

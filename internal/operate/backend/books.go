@@ -43,9 +43,9 @@ func (b *Backend) KeepBooks(ctx context.Context) {
 	b.whileLeading(ctx, booksCheck, "close an event", b.CloseEvents)
 }
 
-// CloseEvents makes a book for each event of a programme whose rows have all become final.
-func (b *Backend) CloseEvents(ctx context.Context) (err error) {
-	now := b.Host.Clock.Now()
+// CloseEvents stores the scaling of each event whose sections have all been concluded, and makes a book for each of a programme whose rows are final.
+func (b *Backend) CloseEvents(ctx context.Context) error {
+	err, now := b.storeScales(ctx), b.Host.Clock.Now()
 	entries, _ := peek(b, surely(func(s *control.State) []control.Entry { return s.Entries(always, now) }))
 	for _, e := range entries {
 		if !e.Final() && !e.Held && now.Minute() >= minuteOf(e.End)+commitment.Rebound && b.allSettled(e.ID) && !b.holdoutSecret(e.ID) {

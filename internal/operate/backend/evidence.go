@@ -34,15 +34,11 @@ func (b *Backend) Evidence(ctx context.Context, id protocol.EventID, yield func(
 	}
 	var moved []settle.HomeIntervals
 	for _, holder := range shards {
-		view, err := b.query(ctx, holder, owner.Query{Intervals: id})
+		view, book, err := b.figures(ctx, holder, id, owner.Query{Intervals: id})
 		if err != nil {
 			return err
 		}
-		if view.Archived {
-			book, err := b.archive(ctx, holder, id)
-			if err != nil {
-				return err
-			}
+		if book != nil {
 			view.Intervals = book.Intervals(id, nil)
 		}
 		stayed := slices.DeleteFunc(view.Intervals, func(h settle.HomeIntervals) bool {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
@@ -72,6 +73,48 @@ func (f *finals[T]) find(key finalKey) (value T, found bool) {
 		return f.kept[i].value, true
 	}
 	return value, false
+}
+
+// archived reports whether this server's copy of a shard's record has all its figures of an event. Those never change, so it need not be up to date.
+func (b *Backend) archived(holder grid.Shard, id protocol.EventID) (all bool) {
+	b.Host.PeekShard(holder, func(s *shard.State) {
+		e := s.Event(id)
+		all = e != nil && len(e.Settled) > 0 && !e.Undated && e.AllSettled()
+	})
+	return all
+}
+
+// gatherFigures is gather for a query about an event's figures. Owners are not asked for those that are archived,
+// since what they still have in memory is not what was stored.
+func (b *Backend) gatherFigures(ctx context.Context, id protocol.EventID, shards []grid.Shard, query owner.Query) (replies []shardReply, missing int, _ error) {
+	var open []grid.Shard
+	for _, holder := range shards {
+		if b.archived(holder, id) {
+			replies = append(replies, shardReply{holder, &owner.Reply{View: &owner.View{Archived: true}}})
+		} else {
+			open = append(open, holder)
+		}
+	}
+	asked, missing, err := b.gather(ctx, open, owner.Request{Query: &query})
+	if err != nil && (len(replies) == 0 || schema.CodeOf(err) != schema.Unavailable) {
+		return nil, missing, err
+	}
+	replies = append(replies, asked...)
+	slices.SortFunc(replies, func(a, b shardReply) int { return slices.Index(shards, a.shard) - slices.Index(shards, b.shard) })
+	return replies, missing, nil
+}
+
+// figures returns a shard's answer to such a query, or else its archive.
+func (b *Backend) figures(ctx context.Context, holder grid.Shard, id protocol.EventID, query owner.Query) (*owner.View, *settle.Book, error) {
+	replies, _, err := b.gatherFigures(ctx, id, []grid.Shard{holder}, query)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !replies[0].View.Archived {
+		return replies[0].View, nil, nil
+	}
+	book, err := b.archive(ctx, holder, id)
+	return replies[0].View, book, err
 }
 
 // eachArchived calls read, a few at a time, for each reply that says that an event's figures are in the record.

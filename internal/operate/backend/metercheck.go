@@ -48,7 +48,7 @@ func (b *Backend) MeterCheck(ctx context.Context, id protocol.EventID) (schema.M
 	}
 	if ruling := b.rulings(id).On(schema.DoubtLostPlans, ""); ruling != nil {
 		for i := range parts {
-			parts[i].Release(ruling.Share)
+			parts[i].Release(ruling.PaidShare())
 		}
 	}
 	return compareWithMeters(&report, hours, parts), errors.Join(errs...)

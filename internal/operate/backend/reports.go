@@ -19,6 +19,11 @@ import (
 
 // Reduction implements api.Events. Its totals are of every shard, or it fails.
 func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error) {
+	return b.reduction(ctx, id, query, true)
+}
+
+// reduction leaves what is held out of a report, unless it is to go by rulings.
+func (b *Backend) reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery, byRulings bool) (schema.Reduction, error) {
 	report, sums, err := b.modelled(ctx, id, query)
 	whole := report
 	if compares, _ := peek(b, func(s *control.State) (bool, error) { return s.MayHaveHoldout(id), nil }); err == nil && compares && query != (schema.ReductionQuery{}) {
@@ -26,6 +31,9 @@ func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query sche
 	}
 	if err != nil {
 		return schema.Reduction{}, err
+	}
+	if rulings := b.rulings(id); byRulings {
+		report, whole = ruled(report, rulings), ruled(whole, rulings)
 	}
 	report = settle.Correct(report, &whole, sums.Estimate())
 	// The first and last minutes are in few windows of 15, so the worst of those can be above the mean.
@@ -47,7 +55,7 @@ func (b *Backend) modelled(ctx context.Context, id protocol.EventID, query schem
 		return schema.Reduction{}, nil, err
 	}
 	ask := &owner.ReductionQuery{Event: id, ReductionQuery: query}
-	replies, missing, err := b.gather(ctx, shards, owner.Request{Query: &owner.Query{Reduction: ask}})
+	replies, missing, err := b.gatherFigures(ctx, id, shards, owner.Query{Reduction: ask})
 	if err != nil {
 		return schema.Reduction{}, nil, err
 	}
@@ -62,7 +70,7 @@ func (b *Backend) modelled(ctx context.Context, id protocol.EventID, query schem
 	if !whole {
 		return schema.Reduction{}, nil, errMissing(missing)
 	}
-	reduction := ruled(settle.Merge(parts...), b.rulings(id))
+	reduction := settle.Merge(parts...)
 	if reduction.Event == 0 && unknown != nil {
 		return schema.Reduction{}, nil, unknown
 	}

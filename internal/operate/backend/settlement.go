@@ -30,41 +30,44 @@ func (b *Backend) settlement(ctx context.Context, id protocol.EventID, all bool,
 	}
 	scaling.secret = scaling.secret && !all
 	var moved []settle.Part
-	rulings := b.rulings(id)
+	complete := b.completer(b.rulings(id), &scaling)
 	for _, holder := range shards {
-		view, err := b.query(ctx, holder, owner.Query{Settlement: id})
+		view, book, err := b.figures(ctx, holder, id, owner.Query{Settlement: id})
 		if err != nil {
 			return err
 		}
-		if view.Archived {
-			book, err := b.archive(ctx, holder, id)
-			if err != nil {
-				return err
-			}
+		if book != nil {
 			view.Settlement, view.Moved = book.Settlements(id, nil)
 		}
-		if err := yieldAll(b.completed(view.Settlement, rulings, scaling), yield); err != nil {
+		if err := yieldAll(complete(view.Settlement), yield); err != nil {
 			return err
 		}
 		moved = append(moved, view.Moved...)
 	}
-	return yieldAll(b.completed(settle.Join(moved), rulings, scaling), yield)
+	return yieldAll(complete(settle.Join(moved)), yield)
 }
 
-// completed gives rows what only the control group knows: their present feeders, operators' rulings, and the holdout's total.
-func (b *Backend) completed(rows []schema.Settlement, rulings control.Rulings, s scaling) []schema.Settlement {
-	rows = slices.DeleteFunc(rows, func(row schema.Settlement) bool { return s.secret && row.RestsOn == schema.RestsOnStratumMean })
-	for i := range rows {
-		settle.Scale(&rows[i], s.by)
-		rows[i].Final = rows[i].Final && !s.provisional
-		release(&rows[i], rulings)
-	}
-	b.Host.PeekControl(func(s *control.State) {
+// completer returns what gives rows all that only the control group knows: their present feeders, operators' rulings, and the holdout's scaling.
+func (b *Backend) completer(rulings control.Rulings, s *scaling) func([]schema.Settlement) []schema.Settlement {
+	leftOut := s.leftOut(rulings)
+	return func(rows []schema.Settlement) []schema.Settlement {
+		rows = slices.DeleteFunc(rows, func(row schema.Settlement) bool { return s.secret && row.RestsOn == schema.RestsOnStratumMean })
 		for i := range rows {
-			rows[i].Feeder = cmp.Or(rows[i].Feeder, feederOf(s, rows[i].Transformer))
+			if paid, found := leftOut[rows[i].Home]; found && rows[i].RestsOn == schema.RestsOnStratumMean {
+				rows[i] = paid
+			} else {
+				settle.Scale(&rows[i], s.by)
+				release(&rows[i], rulings)
+			}
+			rows[i].Final = rows[i].Final && !s.provisional
 		}
-	})
-	return rows
+		b.Host.PeekControl(func(s *control.State) {
+			for i := range rows {
+				rows[i].Feeder = cmp.Or(rows[i].Feeder, feederOf(s, rows[i].Transformer))
+			}
+		})
+		return rows
+	}
 }
 
 func feederOf(s *control.State, transformer string) string {
@@ -92,7 +95,7 @@ func (b *Backend) SettlementTotal(ctx context.Context, id protocol.EventID) (sch
 	var single []schema.Settlement
 	rulings := b.rulings(id)
 	for _, part := range parts {
-		if moved, single = append(moved, part.Moved...), append(single, part.Held...); part.Reduction != nil {
+		if moved, single = append(moved, part.Moved...), append(single, settle.Settlements(part.Held)...); part.Reduction != nil {
 			total.CutKWh += ruled(*part.Reduction, rulings).CutKWh
 		}
 		for feeder, sum := range part.Feeders {
@@ -105,7 +108,7 @@ func (b *Backend) SettlementTotal(ctx context.Context, id protocol.EventID) (sch
 			}
 		})
 	}
-	for _, row := range b.completed(append(single, settle.Join(moved)...), rulings, scaling) {
+	for _, row := range b.completer(rulings, &scaling)(append(single, settle.Join(moved)...)) {
 		if row.RestsOn == schema.RestsOnStratumMean {
 			total.Holdouts, total.HoldoutKWh = total.Holdouts+1, total.HoldoutKWh+row.Sum().SettledKWh
 		}
@@ -123,8 +126,16 @@ func (b *Backend) SettlementTotal(ctx context.Context, id protocol.EventID) (sch
 		total.Feeders = append(total.Feeders, schema.FeederSettlement{Feeder: name, SettledSum: sum})
 		total.SettledSum = total.Plus(sum)
 	}
-	if report := scaling.report; report != nil && report.Holdout != nil {
-		total.CutKWh, total.ScaledBy = report.CutKWh, scaling.by
+	if report := scaling.report; scaling.compares {
+		if report == nil || len(rulings) > 0 {
+			ruled, err := b.Reduction(ctx, id, schema.ReductionQuery{})
+			if report = &ruled; err != nil {
+				return total, err
+			}
+		}
+		if report.Holdout != nil {
+			total.CutKWh, total.ScaledBy = report.CutKWh, scaling.by
+		}
 	}
 	total.UnsettledKWh = total.CutKWh - (total.SettledKWh - total.HoldoutKWh)
 	return total, nil

@@ -45,5 +45,8 @@ func describeRuling(r schema.Ruling) string {
 	if r.SizedBy != "" {
 		text += ", " + r.SizedBy.Explain()
 	}
+	if r.Holdouts > 0 {
+		text += grouped.Sprintf(". Of that, %.1f kWh go to %s left out", tenths(r.HoldoutKWh), schema.Count(r.Holdouts, "home"))
+	}
 	return text + "."
 }

@@ -53,6 +53,7 @@ type event struct {
 	// held counts the rows that its book waits for, until the next of its rulings.
 	rulings Rulings `wire:"720,since7"`
 	held    []Held  `wire:"721,since7"`
+	scale   *Scale  `wire:"8700,since8"`
 }
 
 // revision is one acknowledged version of an event's order.

@@ -18,7 +18,7 @@ type Rule struct {
 	Answer schema.Answer    `wire:"2"`
 	// Homes is sorted. Empty means all.
 	Homes []string `wire:"3"`
-	// Share is what each row is paid of its held kWh.
+	// Share is what each row is paid of its held kWh, up to its baseline.
 	Share   float64       `wire:"4"`
 	SizedBy schema.Sizing `wire:"5"`
 	// Rows and HeldKWh are what was held, for the record.
@@ -26,6 +26,26 @@ type Rule struct {
 	HeldKWh float64 `wire:"7"`
 
 	by string `wire:"8"`
+	// Paid is nil if that is just Share of HeldKWh.
+	Paid *Paid `wire:"8700,needs8"`
+}
+
+// Paid is what a ruling pays, where some rows reach their baselines or a holdout's rows wait with them.
+type Paid struct {
+	// KWh goes to the ruling's Rows.
+	KWh float64 `wire:"1"`
+	// Holdouts is the rows of homes that were left out in which it settles something. HoldoutKWh goes to those, of the HoldoutHeldKWh that it settles.
+	Holdouts       int     `wire:"2"`
+	HoldoutHeldKWh float64 `wire:"3"`
+	HoldoutKWh     float64 `wire:"4"`
+}
+
+// PaidShare returns the share of all its held kWh that is paid, which is what a report gains of its own.
+func (r *Rule) PaidShare() float64 {
+	if r.Paid == nil || r.HeldKWh == 0 {
+		return r.Share
+	}
+	return r.Paid.KWh / r.HeldKWh
 }
 
 func (r *Rule) apply(s *State, c *Command) (Outcome, error) {
@@ -47,7 +67,8 @@ func (r *Rule) apply(s *State, c *Command) (Outcome, error) {
 }
 
 func (r *Rule) explain() string {
-	text := fmt.Sprintf("ruled %s on %s, which are paid %.1f of the %.1f kWh that were held", r.Answer, schema.Count(r.Rows, "held row"), r.Share*r.HeldKWh, r.HeldKWh)
+	all := r.Describe()
+	text := fmt.Sprintf("ruled %s on %s, which are paid %.1f of the %.1f kWh that were held", r.Answer, schema.Count(all.Rows, "held row"), all.PaidKWh, all.HeldKWh)
 	if r.SizedBy != "" {
 		text += ", " + r.SizedBy.Explain()
 	}
@@ -64,7 +85,12 @@ func (r *Rule) ErrStands() error {
 
 // Describe puts a ruling in the API's terms.
 func (r *Rule) Describe() schema.Ruling {
-	return schema.Ruling{Event: r.Event, Answer: r.Answer, Homes: r.Homes, Rows: r.Rows, HeldKWh: r.HeldKWh, PaidKWh: r.Share * r.HeldKWh, SizedBy: r.SizedBy, By: r.by}
+	all := schema.Ruling{Event: r.Event, Answer: r.Answer, Homes: r.Homes, Rows: r.Rows, HeldKWh: r.HeldKWh, PaidKWh: r.Share * r.HeldKWh, SizedBy: r.SizedBy, By: r.by}
+	if p := r.Paid; p != nil {
+		all.Rows, all.HeldKWh, all.PaidKWh = all.Rows+p.Holdouts, all.HeldKWh+p.HoldoutHeldKWh, p.KWh+p.HoldoutKWh
+		all.Holdouts, all.HoldoutKWh = p.Holdouts, p.HoldoutKWh
+	}
+	return all
 }
 
 // Rulings are an event's, in order. The array is never changed in place.

@@ -58,6 +58,7 @@ func WireMessages() []wire.Message {
 		new(OptOut),
 		new(Outcome),
 		new(Pad),
+		new(Paid),
 		new(Paper),
 		new(Posted),
 		new(Programme),
@@ -81,6 +82,7 @@ func WireMessages() []wire.Message {
 		new(RotateKey),
 		new(Rule),
 		new(SawPasswords),
+		new(Scale),
 		new(Series),
 		new(SessionAge),
 		new(SetBackupPolicy),
@@ -99,6 +101,7 @@ func WireMessages() []wire.Message {
 		new(StartClock),
 		new(State),
 		new(Statement),
+		new(Stratum),
 		new(Sweep),
 		new(Tally),
 		new(Target),
@@ -535,6 +538,12 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *Scale:
+		w.Needs(8, "Scale", func() {
+			at := w.Begin(8700)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -843,6 +852,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 3500:
 			m := new(DrainWorker)
+			*v = m
+			r.Member(m)
+		case 8700:
+			m := new(Scale)
 			*v = m
 			r.Member(m)
 		default:
@@ -3117,6 +3130,48 @@ func (m *Pad) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Paid) WriteWire(w *wire.Writer) {
+	if m.KWh != 0 {
+		w.Float64(1, float64(m.KWh))
+	}
+	if m.Holdouts != 0 {
+		w.Int(2, int64(m.Holdouts))
+	}
+	if m.HoldoutHeldKWh != 0 {
+		w.Float64(3, float64(m.HoldoutHeldKWh))
+	}
+	if m.HoldoutKWh != 0 {
+		w.Float64(4, float64(m.HoldoutKWh))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Paid) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat64(r, &m.KWh)
+		case 2:
+			wire.ReadInt(r, &m.Holdouts)
+		case 3:
+			wire.ReadFloat64(r, &m.HoldoutHeldKWh)
+		case 4:
+			wire.ReadFloat64(r, &m.HoldoutKWh)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Paid) ClearWire() {
+	wire.Zero(&m.KWh)
+	wire.Zero(&m.Holdouts)
+	wire.Zero(&m.HoldoutHeldKWh)
+	wire.Zero(&m.HoldoutKWh)
+}
+
+// WriteWire is for package wire.
 func (m *Paper) WriteWire(w *wire.Writer) {
 	if !wire.IsZero(&m.Digest) {
 		w.Bytes(1, m.Digest[:])
@@ -4014,6 +4069,13 @@ func (m *Rule) WriteWire(w *wire.Writer) {
 	if m.by != "" {
 		w.String(8, string(m.by))
 	}
+	w.Needs(8, "Rule.Paid", func() {
+		if m.Paid != nil {
+			at := w.Begin(8700)
+			m.Paid.WriteWire(w)
+			w.End(at)
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -4037,6 +4099,11 @@ func (m *Rule) ReadWire(r *wire.Reader) {
 			wire.ReadFloat64(r, &m.HeldKWh)
 		case 8:
 			wire.ReadString(r, &m.by)
+		case 8700:
+			wire.New(&m.Paid)
+			end := r.Enter()
+			m.Paid.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4053,6 +4120,7 @@ func (m *Rule) ClearWire() {
 	wire.Zero(&m.Rows)
 	wire.Zero(&m.HeldKWh)
 	wire.Zero(&m.by)
+	wire.Zero(&m.Paid)
 }
 
 // WriteWire is for package wire.
@@ -4087,6 +4155,50 @@ func (m *SawPasswords) ReadWire(r *wire.Reader) {
 func (m *SawPasswords) ClearWire() {
 	wire.Zero(&m.Rotation)
 	wire.Zero(&m.Devices)
+}
+
+// WriteWire is for package wire.
+func (m *Scale) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.By != 0 {
+		w.Float64(2, float64(m.By))
+	}
+	if len(m.Strata) > 0 {
+		for i := range m.Strata {
+			at := w.Begin(3)
+			m.Strata[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Scale) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadFloat64(r, &m.By)
+		case 3:
+			next := wire.Next(r, &m.Strata)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Scale) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.By)
+	wire.Zero(&m.Strata)
 }
 
 // WriteWire is for package wire.
@@ -5417,6 +5529,48 @@ func (m *Statement) ClearWire() {
 	m.Total.ClearWire()
 	wire.Zero(&m.at)
 	wire.Zero(&m.by)
+}
+
+// WriteWire is for package wire.
+func (m *Stratum) WriteWire(w *wire.Writer) {
+	if m.Section != "" {
+		w.String(1, string(m.Section))
+	}
+	if m.Equipment != "" {
+		w.String(2, string(m.Equipment))
+	}
+	if m.Homes != 0 {
+		w.Int(3, int64(m.Homes))
+	}
+	if m.KWh != 0 {
+		w.Float64(4, float64(m.KWh))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Stratum) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Section)
+		case 2:
+			wire.ReadString(r, &m.Equipment)
+		case 3:
+			wire.ReadInt(r, &m.Homes)
+		case 4:
+			wire.ReadFloat64(r, &m.KWh)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Stratum) ClearWire() {
+	wire.Zero(&m.Section)
+	wire.Zero(&m.Equipment)
+	wire.Zero(&m.Homes)
+	wire.Zero(&m.KWh)
 }
 
 // WriteWire is for package wire.
@@ -7134,6 +7288,13 @@ func (m *event) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(8) {
+		if m.scale != nil {
+			at := w.Begin(8700)
+			m.scale.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -7215,6 +7376,11 @@ func (m *event) ReadWire(r *wire.Reader) {
 		case 4101:
 			next := wire.Next(r, &m.visitors)
 			wire.ReadString(r, next)
+		case 8700:
+			wire.New(&m.scale)
+			end := r.Enter()
+			m.scale.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -7246,6 +7412,7 @@ func (m *event) ClearWire() {
 	wire.Zero(&m.restored)
 	wire.Zero(&m.switched)
 	wire.Zero(&m.visitors)
+	wire.Zero(&m.scale)
 }
 
 // WriteWire is for package wire.

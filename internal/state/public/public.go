@@ -86,3 +86,8 @@ type SignOn schema.SignOn
 //
 //wire:fields Group=1 Role=2
 type GroupRole schema.GroupRole
+
+// Settlement stands in for schema.Settlement, as a section stores it. Its account has the event and the feeder, and the rest comes later.
+//
+//wire:fields Event=- Home=1 Transformer=2 Feeder=- BaselineKWh=3 ActualKWh=4 OtherEventsKWh=5 UnearnedKWh=6 PooledKWh=7 HoldoutKWh=- ReductionKWh=8 ReboundKWh=9 RestsOn=10 Overrode=11 Unconfirmed=12 Final=- HeldFor=13 HeldKWh=14 Ruling=-
+type Settlement schema.Settlement

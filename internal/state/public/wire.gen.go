@@ -22,6 +22,7 @@ func WireMessages() []wire.Message {
 		new(Operator),
 		new(RowError),
 		new(Settings),
+		new(Settlement),
 		new(SignOn),
 		new(Step),
 		new(Unused),
@@ -643,6 +644,108 @@ func (m *Settings) ClearWire() {
 	wire.Zero(&m.TimeZone)
 	wire.Zero(&m.AlarmWebhook)
 	wire.Zero(&m.RetentionDays)
+}
+
+// WriteWire is for package wire.
+func (m *Settlement) WriteWire(w *wire.Writer) {
+	if m.Home != "" {
+		w.String(1, string(m.Home))
+	}
+	if m.Transformer != "" {
+		w.String(2, string(m.Transformer))
+	}
+	if m.BaselineKWh != 0 {
+		w.Float64(3, float64(m.BaselineKWh))
+	}
+	if m.ActualKWh != 0 {
+		w.Float64(4, float64(m.ActualKWh))
+	}
+	if m.OtherEventsKWh != 0 {
+		w.Float64(5, float64(m.OtherEventsKWh))
+	}
+	if m.UnearnedKWh != 0 {
+		w.Float64(6, float64(m.UnearnedKWh))
+	}
+	if m.PooledKWh != 0 {
+		w.Float64(7, float64(m.PooledKWh))
+	}
+	if m.ReductionKWh != 0 {
+		w.Float64(8, float64(m.ReductionKWh))
+	}
+	if m.ReboundKWh != 0 {
+		w.Float64(9, float64(m.ReboundKWh))
+	}
+	if m.RestsOn != "" {
+		w.String(10, string(m.RestsOn))
+	}
+	if m.Overrode {
+		w.Bool(11, bool(m.Overrode))
+	}
+	if m.Unconfirmed {
+		w.Bool(12, bool(m.Unconfirmed))
+	}
+	if m.HeldFor != "" {
+		w.String(13, string(m.HeldFor))
+	}
+	if m.HeldKWh != 0 {
+		w.Float64(14, float64(m.HeldKWh))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Settlement) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Home)
+		case 2:
+			wire.ReadString(r, &m.Transformer)
+		case 3:
+			wire.ReadFloat64(r, &m.BaselineKWh)
+		case 4:
+			wire.ReadFloat64(r, &m.ActualKWh)
+		case 5:
+			wire.ReadFloat64(r, &m.OtherEventsKWh)
+		case 6:
+			wire.ReadFloat64(r, &m.UnearnedKWh)
+		case 7:
+			wire.ReadFloat64(r, &m.PooledKWh)
+		case 8:
+			wire.ReadFloat64(r, &m.ReductionKWh)
+		case 9:
+			wire.ReadFloat64(r, &m.ReboundKWh)
+		case 10:
+			wire.ReadString(r, &m.RestsOn)
+		case 11:
+			wire.ReadBool(r, &m.Overrode)
+		case 12:
+			wire.ReadBool(r, &m.Unconfirmed)
+		case 13:
+			wire.ReadString(r, &m.HeldFor)
+		case 14:
+			wire.ReadFloat64(r, &m.HeldKWh)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Settlement) ClearWire() {
+	wire.Zero(&m.Home)
+	wire.Zero(&m.Transformer)
+	wire.Zero(&m.BaselineKWh)
+	wire.Zero(&m.ActualKWh)
+	wire.Zero(&m.OtherEventsKWh)
+	wire.Zero(&m.UnearnedKWh)
+	wire.Zero(&m.PooledKWh)
+	wire.Zero(&m.ReductionKWh)
+	wire.Zero(&m.ReboundKWh)
+	wire.Zero(&m.RestsOn)
+	wire.Zero(&m.Overrode)
+	wire.Zero(&m.Unconfirmed)
+	wire.Zero(&m.HeldFor)
+	wire.Zero(&m.HeldKWh)
 }
 
 // WriteWire is for package wire.
