@@ -23,12 +23,22 @@ type Evidence struct {
 	BaselineKWh    float64 `json:"baseline_kwh" doc:"What the model says that they would have drawn."`
 	OtherEventsKWh float64 `json:"other_events_kwh" doc:"The part of the difference that overlapping events count."`
 
-	Draw *Draw `json:"draw,omitempty" doc:"Absent unless a holdout speaks for the home."`
+	ModelErrorKWh float64 `json:"model_error_kwh" doc:"Half the model's band for all that the holdout does not speak for, in the whole event. It is the same for every home."`
+	Apart         *Apart  `json:"apart,omitempty" doc:"Absent while a server of the last version has the home's provisional figures."`
+	Draw          *Draw   `json:"draw,omitempty" doc:"Absent unless a holdout speaks for the home."`
 
 	From         time.Time  `json:"from" doc:"When the first quarter hour begins. It is the same for every home."`
 	DevicesKWh   []*float64 `json:"devices_kwh" doc:"What its devices drew in each quarter hour, less what they supplied. Null before the event was called, and where nothing is known yet."`
 	MeterKWh     []*float64 `json:"meter_kwh" doc:"The same by its house meter, for the whole home. Null where that was not read."`
 	MeterMinutes int        `json:"meter_minutes,omitempty" doc:"The length of that meter's readings, and at least 15. Longer ones are spread evenly."`
+}
+
+// Apart is the parts of a home's figures that a holdout does not measure.
+type Apart struct {
+	AppliancesKWh         float64 `json:"appliances_kwh" doc:"The part of cut_kwh that water heaters and cars drew."`
+	AppliancesBaselineKWh float64 `json:"appliances_baseline_kwh" doc:"Their part of baseline_kwh."`
+	HeldKWh               float64 `json:"held_kwh" doc:"The part of the difference that the report leaves out, since nothing shows that the cut was made."`
+	RuledKWh              float64 `json:"ruled_kwh" doc:"What an operator's ruling has added to the report in its place."`
 }
 
 // Draw is a home's place in the draw of a holdout, and what was known of it before any plan acted.

@@ -75,6 +75,8 @@ type DeviceState struct {
 	Kind    string  `json:"kind" enum:"heat_pump,resistance,furnace,battery,water_heater,car_charger"`
 	RatedKW float64 `json:"rated_kw"`
 
+	Withheld bool `json:"withheld,omitempty" doc:"Its mode, readings and plans are left out, since they would show a viewer whether it is in a holdout."`
+
 	LastReport time.Time     `json:"last_report,omitzero"`
 	Silent     bool          `json:"silent,omitempty" doc:"Its mode and readings are then those of its last report."`
 	Mode       protocol.Mode `json:"mode" doc:"0 normal, 1 under a plan, 2 running whatever its cap (at its floor, against legionella, or for a car that cannot wait), 3 overridden, 4 without a clock."`

@@ -18,11 +18,18 @@ QUARTER, HOUR = timedelta(minutes=15), timedelta(hours=1)
 RIDGE = 2  # homes' worth of doubt that pulls each slope towards zero
 FLOOR_KW = 0.005  # one standard deviation, for each home, of errors that are not the draw's
 FEWEST_HOMES, FEWEST_UNITS = 100, 10
+MOST_HELD = 0.05  # of the reduction that is not
+PRECISE_KW = 0.07  # the band, for each home, up to which the report goes by its holdout alone
 
 
 def read(path: str) -> list[Row]:
     with open(path, newline="", encoding="utf-8-sig") as file:
         return list(csv.DictReader(file))
+
+
+def kwh_of(homes: list[Row], column: str) -> float:
+    """Adds up a column that exports of earlier versions lack."""
+    return sum(float(home.get(column) or 0) for home in homes)
 
 
 def moment(text: str) -> datetime:
@@ -59,7 +66,7 @@ def by_holdout(homes: list[Row], start: datetime, end: datetime) -> Optional[tup
     in_cut = {stamp: part for stamp in stamps if (part := share(moment(stamp), moment(stamp) + QUARTER, start, end))}
 
     def drew_kw(home: Row) -> float:
-        kwh = float(home["cut_kwh"])
+        kwh = float(home["cut_kwh"]) - kwh_of([home], "appliances_kwh")
         if home["metered"] == "1":  # add the rest of the house
             kwh += sum(part * (float(home["meter_kwh " + s]) - float(home["devices_kwh " + s] or 0)) for s, part in in_cut.items())
         return kwh / hours
@@ -92,17 +99,29 @@ def total(homes: list[Row], start: datetime, end: datetime) -> None:
         return sum(float(home["baseline_kwh"]) - float(home["cut_kwh"]) for home in some)
 
     others = sum(float(home["other_events_kwh"]) for home in homes)
-    own = modelled(homes) - others
-    print(f"model: {own:.1f} kWh")
+    held, ruled = kwh_of(homes, "held_kwh"), kwh_of(homes, "ruled_kwh")
+    own = modelled(homes) - others - held
+    print(f"model: {own + ruled:.1f} kWh")
+    if held:
+        print(f"  {held:.1f} kWh were held, and are left out; a ruling has added {ruled:.1f}")
     drawn_from = [home for home in homes if home["weight"]]
     found = by_holdout(drawn_from, start, end)
     if found is None:
-        print("holdout: too few homes were left out")
+        print(f"holdout: it speaks for {len(drawn_from)} homes and too few of those were left out, so the total is the model's and cannot be checked")
         return
+    if abs(held) > MOST_HELD * abs(own):
+        print(f"holdout: over {MOST_HELD:.0%} of the reduction was held, so the total is the model's and cannot be checked")
+        return
+    # Tanks and cars are left to the model.
+    compared = modelled(drawn_from) - kwh_of(drawn_from, "appliances_baseline_kwh") + kwh_of(drawn_from, "appliances_kwh")
+    band = math.hypot(found[1], kwh_of(homes[:1], "model_error_kwh"))
     own_share = abs(own) / (abs(own) + abs(others)) if others else 1
-    print(f"holdout: {own + own_share * (found[0] - modelled(drawn_from)):.1f} kWh +/- {found[1]:.1f}")
+    print(f"holdout: {own + ruled + own_share * (found[0] - compared):.1f} kWh +/- {band:.1f}")
+    units = {home["unit"] for home in drawn_from if float(home["weight"]) > 0}
+    if len(units) < FEWEST_HOMES or found[1] > PRECISE_KW * len(drawn_from) * ((end - start) / HOUR):
+        print("  this is the report's holdout.alone_kwh; it is too coarse to be its cut_kwh, which is a blend with the model and cannot be checked")
     if len(drawn_from) < len(homes):
-        print(f"  {len(homes) - len(drawn_from)} homes are by the model, whose error is not in that band")
+        print(f"  {len(homes) - len(drawn_from)} homes are by the model")
 
 
 def ten_in_ten(homes: list[Row], start: datetime, end: datetime, meters: list[Row], zone: ZoneInfo, skipped: list[date]) -> None:
@@ -118,18 +137,25 @@ def ten_in_ten(homes: list[Row], start: datetime, end: datetime, meters: list[Ro
         return (at.astimezone(zone) + (other - day)).astimezone(timezone.utc)  # at the same time by the clock
 
     spans = [(on(d, first), on(d, last)) for d in days for first, last in ((quiet - 3 * HOUR, quiet), (start, end))]
-    sums = {home["home_id"]: [[0.0, 0.0] for _ in spans] for home in homes}  # kWh and hours read
+    sums: dict[str, dict[str, list[list[float]]]] = {home["home_id"]: {} for home in homes}  # by meter, kWh and hours read
     for reading in {(r["home_id"], r.get("meter_id"), r["interval_end"]): r for r in meters if r["home_id"] in sums and r["kwh"]}.values():
         last = moment(reading["interval_end"])
         first = last - timedelta(minutes=float(reading["interval_min"]))
-        for sum_, span in zip(sums[reading["home_id"]], spans):
+        meter = sums[reading["home_id"]].setdefault(reading.get("meter_id") or "", [[0.0, 0.0] for _ in spans])
+        for sum_, span in zip(meter, spans):
             part = share(first, last, *span)
             sum_[0] += part * float(reading["kwh"])
             sum_[1] += part * ((last - first) / HOUR)
-    whole = [home for home in sums.values() if all(hours > (last - first) / HOUR - 1e-6 for (_, hours), (first, last) in zip(home, spans))]
+
+    def covers(meter: list[list[float]]) -> bool:
+        return all(hours > (last - first) / HOUR - 1e-6 for (_, hours), (first, last) in zip(meter, spans))
+
+    # A gap in any of a home's meters would pass for a reduction. One that has none of these hours is another day's.
+    in_use = [[meter for meter in home.values() if any(hours for _, hours in meter)] for home in sums.values()]
+    whole = [home for home in in_use if home and all(map(covers, home))]
     if not whole:
         sys.exit(f"no home was read for all the hours that are needed on {', '.join(map(str, sorted(days)))}")
-    kwh = [sum(home[i][0] for home in whole) for i in range(len(spans))]
+    kwh = [sum(meter[i][0] for home in whole for meter in home) for i in range(len(spans))]
     usual_before, usual_cut = sum(kwh[2::2]) / (len(days) - 1), sum(kwh[3::2]) / (len(days) - 1)
     adjustment = min(max(kwh[0] / usual_before, 0.8), 1.2)
     reduction = (adjustment * usual_cut - kwh[1]) * len(homes) / len(whole)
@@ -151,6 +177,8 @@ def main() -> None:
         print(f"event {homes[0]['event']}: {len(homes)} homes, {sum(home['group'] == 'holdout' for home in homes)} left out")
         if any(home["final"].lower() != "true" for home in homes):
             print("  these figures are provisional")
+        if not all(home.get("held_kwh") for home in homes):
+            print("  an older server gave some of them, so tanks, cars and held rows would put the totals out")
         total(homes, start, end)
         if given.meters:
             ten_in_ten(homes, start, end, read(given.meters), given.time_zone, given.skip)

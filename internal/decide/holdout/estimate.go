@@ -33,6 +33,8 @@ type Estimate struct {
 	Homes, LeftOut, Metered int
 	// Alone is the holdout's own, for the mean of the cut so far.
 	Alone Correction
+	// Unspoken is the part of its error that is the model's, for the homes and appliances that it does not speak for.
+	Unspoken float64
 	// Quarters is the blend of holdout and model, and Blended their mean.
 	Quarters []Correction
 	Blended  Correction
@@ -62,7 +64,7 @@ func (s *Sums) Estimate() *Estimate {
 		unseen := shrunk(s.correction(whole.less(byDevices)), wrongWatts*all.Reduction)
 		e.Total.By, e.Total.Error = e.Total.By+unseen.By, inSquares(e.Total.Error, unseen.Error)
 	}
-	e.Alone = s.correction(whole)
+	e.Alone, e.Unspoken = s.correction(whole), unspoken
 	if e.Precise = s.Units >= schema.FewestLeftOut && e.Alone.Error <= preciseKW*float64(s.Homes); e.Precise {
 		e.Total = e.Alone
 	}

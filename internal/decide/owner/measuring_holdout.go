@@ -75,6 +75,9 @@ func (s *section) narrowSamples() {
 				o.book.DropFromSample(e.Event, feeder, o.homeIDs(t), e.LeavesOut)
 			}
 		}
+		if now <= e.End && e.Replaces != 0 {
+			o.book.DropFromSample(e.Event, feeder, s.inheritors(e), nil)
+		}
 		sofar := commitment.Span{From: e.Start, Until: min(now+1, e.End)}
 		for _, t := range s.members {
 			// Where turns would have been needed, cut neighbours give a home that is left out room that it would not have had.
@@ -90,6 +93,19 @@ func (s *section) narrowSamples() {
 			}
 		}
 	}
+}
+
+// inheritors returns the homes that make an amendment's cut by their old plans. They never heard of it, so the draw had no say in what they do.
+func (s *section) inheritors(e *shard.Event) (homes []string) {
+	o := s.owner
+	for _, t := range s.members {
+		for _, i := range o.transformers[t].homes {
+			if home := &o.state.Homes[i]; slices.ContainsFunc(home.Devices, e.Inherited.Has) {
+				homes = append(homes, home.ID)
+			}
+		}
+	}
+	return homes
 }
 
 // narrowBeside takes out of an event's comparison the homes that another may use, which has left out some or none.

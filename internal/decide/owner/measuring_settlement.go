@@ -145,6 +145,10 @@ func (r roll) Excused(slot grid.Slot, event protocol.EventID, m protocol.Minute)
 	if d := &r.state.Devices[slot]; d.Standing != shard.Enrolled && d.Retired.Minute() > m {
 		return false
 	}
+	// One at its programme's limit could not have been cut, so it loses nothing by being left out.
+	if e, home := r.state.Event(event), r.state.Devices[slot].Home; e != nil && e.LeavesOut(home) && r.state.Spared(r.state.FindHome(home), e, r.now.Minute()) {
+		return true
+	}
 	return r.state.Exempt(slot, []protocol.EventID{event}, m, m+1)
 }
 

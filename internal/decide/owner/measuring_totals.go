@@ -21,7 +21,7 @@ type Settled struct {
 	// Strata has every home of the shard's draws, and the credits of all but the movers.
 	Strata settle.Strata `json:",omitempty"`
 	// Stored says that some section goes by the rules of level 8.
-	Stored bool `json:",omitempty"`
+	Stored    bool `json:",omitempty"`
 	Reduction *schema.Reduction
 }
 

@@ -149,6 +149,9 @@ type SentBack struct {
 // LeftOut says that its home is in the holdout instead.
 type Role struct{ Planned, Armed, Overrode, Restored, LeftOut bool }
 
+// hasPart reports whether the event owes its home a row, wherever that goes.
+func (r Role) hasPart() bool { return r.Planned || r.LeftOut }
+
 // New returns an empty book.
 func New(source Source, roll Roll) *Book { return &Book{source: source, roll: roll} }
 

@@ -144,6 +144,14 @@ func (w *weighing) shareInCut(h *meteredHome, devicesBeside float32) float32 {
 	return 1
 }
 
+// leastDraw returns the fewest watt-minutes that a device can have drawn in the cut. If its meter says less, that is the rest of the house.
+func (w *weighing) leastDraw(e *entry) float32 {
+	if e.kind.Traits().Supplies {
+		return -float32(e.rated) * float32(w.account.End-w.account.Start)
+	}
+	return 0
+}
+
 // correctByMeters mends the homes that lack figures of their own.
 func (w *weighing) correctByMeters(homes []meteredHome) {
 	a := w.account
@@ -179,7 +187,7 @@ func (w *weighing) correctByMeters(homes []meteredHome) {
 			}
 			r, t := *w.row(e, a.ID), w.traceOf(e)
 			if r.basis = byHouseMeter; j == i {
-				w.shift(&r, t, more)
+				w.shift(&r, t, max(more, w.leastDraw(e)-r.actual))
 			}
 			w.put(e, r, t)
 		}

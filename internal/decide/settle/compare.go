@@ -163,11 +163,12 @@ func (a *account) quarterLengths(asOf protocol.Instant) (lengths []float64) {
 	return lengths
 }
 
-// sampledHomes returns those that have stayed for the cut so far, with the holdout's first. It returns none if none of those is left.
+// sampledHomes returns those that have stayed for the cut so far, with the holdout's first. It returns none if none of those is left, or if all have only tanks and cars.
 func (s *sheet) sampledHomes(d *draft, asOf protocol.Instant) []holdout.Home {
 	a := d.account
 	lengths, perKW := a.quarterLengths(asOf), 1000*a.cutSoFar(asOf)
 	var left, rest []holdout.Home
+	var heats bool
 	for i := 0; len(lengths) > 0 && i < len(a.sample.homes); i++ {
 		h := &a.sample.homes[i]
 		stays := s.staysOf(h.home)
@@ -184,7 +185,11 @@ func (s *sheet) sampledHomes(d *draft, asOf protocol.Instant) []holdout.Home {
 			if r := d.row(e, a.ID); r != nil && waits(e.kind) {
 				home.Appliances += float64(r.actual) / perKW
 			} else if r != nil {
-				home.Drew, home.Modelled = home.Drew+float64(r.actual)/perKW, home.Modelled+float64(r.baseline)/perKW
+				baseline := r.baseline
+				if r.idle() && a.stores() { // the report has left that out already
+					baseline = r.actual
+				}
+				home.Drew, home.Modelled, heats = home.Drew+float64(r.actual)/perKW, home.Modelled+float64(baseline)/perKW, true
 			}
 		}
 		if a.readMeter(&home, stays); a.sample.whole {
@@ -197,7 +202,7 @@ func (s *sheet) sampledHomes(d *draft, asOf protocol.Instant) []holdout.Home {
 		home.Periods = a.periodsOf(h.place, home.Drew, lengths)
 		left = append(left, home)
 	}
-	if len(left) == 0 {
+	if len(left) == 0 || !heats && a.stores() {
 		return nil
 	}
 	slices.SortStableFunc(left, func(a, b holdout.Home) int { return cmp.Compare(a.Unit, b.Unit) })

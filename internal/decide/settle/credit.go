@@ -40,6 +40,8 @@ type Terms struct {
 	LeftOut bool    `wire:"14" json:",omitempty"`
 	Excused bool    `wire:"15" json:",omitempty"`
 	Mean    float64 `wire:"-" json:",omitempty"`
+	// PaidElsewhere is what other events count, of a device that they cut although this one left it out.
+	PaidElsewhere float64 `wire:"16" json:",omitempty"`
 }
 
 // claim is a device's figures in one stay, as measured.

@@ -32,7 +32,7 @@ type entry struct {
 	out     []commitment.Span `wire:"682"`
 	// roams means that it is from a release which noted no moves, so its home may have figures in other shards.
 	roams bool `wire:"440"`
-	// guestIn lists the events that it had plans for before it moved out of their scope.
+	// guestIn lists the events that it had plans for, or was left out of, before it moved out of their scope.
 	guestIn []protocol.EventID `wire:"15"`
 	seen    protocol.Minute    `wire:"-"` // when the source last had it
 	// from is where its booking began, and marks lists the events for which earlier stays were booked further.

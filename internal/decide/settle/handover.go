@@ -29,7 +29,8 @@ func (b *Book) Hand(slot grid.Slot, now protocol.Instant) []byte {
 	}
 	open := &entry{at: e.at, counted: e.counted, drawn: e.drawn, supplied: e.supplied, normal: e.normal, house: e.house, tether: e.tether, kept: e.earlier, marks: e.marks, retired: e.retired, out: e.out}
 	for _, a := range e.sheet.accounts {
-		if !a.final && a.measures(e) && now.Minute()+lastHanding < a.until() && b.roll.Role(slot, a.ID).Planned {
+		// After a restore, one that has yet to name its plan may turn out to have a part.
+		if !a.final && a.measures(e) && now.Minute()+lastHanding < a.until() && (b.roll.Role(slot, a.ID).hasPart() || facts.Unsure) {
 			r := e.row(a.ID)
 			handed := row{event: a.ID, gave: r.gave, excused: r.excused, awaited: r.awaited, late: r.late}
 			if r.handedOn = e.at < a.End.Start(); r.handedOn {

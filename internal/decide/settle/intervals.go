@@ -86,6 +86,9 @@ type HomeIntervals struct {
 	Home, Transformer, Feeder string
 	// Moved means that other shards may have a part of it too, and Final that this one will not change.
 	Moved, Final bool `json:",omitempty"`
+	// Since and After are as in a Part.
+	Since protocol.Instant `json:",omitempty"`
+	After bool             `json:",omitempty"`
 	// Served means that some device of it held a plan for the event.
 	Served  bool           `json:",omitempty"`
 	RestsOn schema.RestsOn `json:",omitempty"`
@@ -93,6 +96,8 @@ type HomeIntervals struct {
 	CutWh float64
 	// BaselineWh and OtherEventsWh are as the model's report has them.
 	BaselineWh, OtherEventsWh float64
+	// Apart is nil from an owner of format 7.
+	Apart *schema.Apart `json:",omitempty"`
 	// LeftOut says that it was drawn for the holdout. Draw is nil unless that speaks for it.
 	LeftOut bool         `json:",omitempty"`
 	Draw    *schema.Draw `json:",omitempty"`
@@ -127,6 +132,7 @@ func (b *Book) Intervals(id protocol.EventID, held forecast.Held) []HomeInterval
 			}
 			home := HomeIntervals{Home: e.home, Transformer: e.transformer, Feeder: feederOf(e.transformer), Draw: draws[e.home], From: t.from, Devices: make([]int32, len(t.drew))}
 			home.Moved, home.Final = e.since != 0 || e.left != 0, a.final && !a.uncommitted
+			home.Since, home.After, home.Apart = e.since, a.cameAfter(e), new(schema.Apart)
 			for i, wh := range t.drew {
 				m := t.from + Quarter*protocol.Minute(i)
 				home.Devices[i] = int32(wh)
@@ -142,6 +148,9 @@ func (b *Book) Intervals(id protocol.EventID, held forecast.Held) []HomeInterval
 				home.LeftOut, home.BaselineWh, home.OtherEventsWh = r.leftOut, float64(r.baseline)/60, float64(r.elsewhere)/60
 				if r.idle() {
 					home.BaselineWh, home.OtherEventsWh = home.CutWh, 0
+				}
+				if home.Apart.HeldKWh = float64(r.held) / perKWh; waits(e.kind) {
+					home.Apart.AppliancesKWh, home.Apart.AppliancesBaselineKWh = home.CutWh/1000, home.BaselineWh/1000
 				}
 			}
 			if meter := a.meterOf(e.home); meter != nil {
@@ -180,7 +189,7 @@ func JoinIntervals(parts []HomeIntervals) (homes []HomeIntervals) {
 	slices.SortStableFunc(parts, func(a, b HomeIntervals) int { return cmp.Or(cmp.Compare(a.Home, b.Home), cmp.Compare(a.From, b.From)) })
 	for _, p := range parts {
 		if len(homes) == 0 || homes[len(homes)-1].Home != p.Home {
-			homes = append(homes, HomeIntervals{Home: p.Home, Transformer: p.Transformer, Feeder: p.Feeder, From: p.From, Final: true})
+			homes = append(homes, HomeIntervals{Home: p.Home, Transformer: p.Transformer, Feeder: p.Feeder, Since: p.Since, After: p.After, Apart: new(schema.Apart), From: p.From, Final: true})
 		}
 		homes[len(homes)-1].add(&p)
 	}
@@ -188,6 +197,15 @@ func JoinIntervals(parts []HomeIntervals) (homes []HomeIntervals) {
 }
 
 func (h *HomeIntervals) add(later *HomeIntervals) {
+	if !later.After && (h.After || later.Since > h.Since) || h.After && later.Since < h.Since { // it is listed as its row is
+		h.Transformer, h.Feeder, h.Since, h.After = later.Transformer, later.Feeder, later.Since, later.After
+	}
+	if sum, more := h.Apart, later.Apart; sum == nil || more == nil {
+		h.Apart = nil
+	} else {
+		sum.AppliancesKWh, sum.AppliancesBaselineKWh = sum.AppliancesKWh+more.AppliancesKWh, sum.AppliancesBaselineKWh+more.AppliancesBaselineKWh
+		sum.HeldKWh += more.HeldKWh
+	}
 	h.Served, h.RestsOn, h.CutWh = h.Served || later.Served, h.RestsOn.With(later.RestsOn), h.CutWh+later.CutWh
 	h.BaselineWh, h.OtherEventsWh = h.BaselineWh+later.BaselineWh, h.OtherEventsWh+later.OtherEventsWh
 	h.LeftOut, h.Draw = h.LeftOut || later.LeftOut, cmp.Or(h.Draw, later.Draw)

@@ -140,7 +140,8 @@ func (e *entry) watchCut(r *row, event *Event, sample *forecast.Sample, roll Rol
 	from, until := max(e.at.Minute(), event.Start), min(e.sheet.through, event.End)
 	// A new owner books again from before a release that it already knows of.
 	releasedLater := func(p grid.Episode) bool { return p.Kind == grid.Released && !p.Presumed && p.From >= from }
-	if !slices.ContainsFunc(e.episodes, releasedLater) && roll.Excused(e.slot, event.ID, from) {
+	// To the state, one that has just gone to another shard looks unenrolled.
+	if !slices.ContainsFunc(e.episodes, releasedLater) && !e.handing(e.sheet.through.Start()) && roll.Excused(e.slot, event.ID, from) {
 		r.excused = r.excused || from == event.Start
 		return
 	}

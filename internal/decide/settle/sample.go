@@ -198,3 +198,24 @@ func (b *Book) EndSample(id protocol.EventID, feeder string) {
 		a.sample.until = max(b.sheet(feeder).through, a.End)
 	}
 }
+
+// noteDepartures ends a sample in its recovery, once one of its holdout or more than a few of the rest have left the section.
+// What they go on to draw would be missing from one side of the comparison.
+func (b *Book) noteDepartures(s *sheet, a *account) {
+	const few = 0.002
+	if a.final || a.sample == nil || a.sample.until != 0 || s.through <= a.End {
+		return
+	}
+	var gone float64
+	for _, e := range s.entries {
+		if e.left < a.End.Start() || !e.first || slices.ContainsFunc(s.staysOf(e.home), func(e *entry) bool { return e.left == 0 }) {
+			continue
+		}
+		if h := a.sample.find(e.home); h != nil && !h.dropped {
+			if gone++; h.place > 0 || gone > few*float64(len(a.sample.homes)) {
+				b.EndSample(a.ID, s.feeder)
+				return
+			}
+		}
+	}
+}

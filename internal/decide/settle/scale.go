@@ -21,6 +21,15 @@ func leftOutCredit(parts []Part) (kWh float64, leftOut, excused bool) {
 	return kWh, leftOut, false
 }
 
+func paidElsewhere(parts []Part) (kWh float64) {
+	for _, p := range parts {
+		if p.Terms != nil {
+			kWh += p.Terms.PaidElsewhere
+		}
+	}
+	return max(kWh, 0)
+}
+
 // Credits adds up the rows that an event's total is divided among. Lost is what overrides have made negative.
 type Credits struct{ Gained, Lost float64 }
 

@@ -29,6 +29,8 @@ type Row struct {
 	Place
 	// Excused says that it was left out, and would have had no part in the event anyway.
 	Excused bool `json:",omitempty"`
+	// PaidElsewhere is the sum of its parts' terms.
+	PaidElsewhere float64 `json:",omitempty"`
 }
 
 // Apart reports whether a row depends on others, or on a ruling.
@@ -165,6 +167,9 @@ func (b *Book) claimsIn(s *sheet, a *account, held forecast.Held) (claims []clai
 	return claims
 }
 
+// cameAfter reports whether a stay began after the cut, so that its home is listed where it was before.
+func (a *account) cameAfter(e *entry) bool { return (a.byCut || !a.final) && e.since >= a.End.Start() }
+
 // awaitsNextStay reports whether a new owner has yet to take up a device's next stay in an event, whose beginning was not saved.
 func (b *Book) awaitsNextStay(e *entry, a *account) bool {
 	r := e.findRow(a.ID)
@@ -176,9 +181,11 @@ func (r *row) part(e *entry, a *account) Part {
 	terms.Presumed, terms.LeftOut, terms.Excused = r.presumed && a.Holds, r.leftOut, r.leftOut && (r.excused || r.freed)
 	terms.Doubt, terms.Less, terms.More = r.stake(a)
 	terms.Apart, terms.HeldShare = a.stores(), a.heldShare
-	byCut := a.byCut || !a.final
-	terms.Idle = byCut && e.from >= a.End.Start() && r.brought == nil && !r.adopted
-	return Part{Served: r.served && !r.late, Since: e.since, After: byCut && e.since >= a.End.Start(), Terms: terms, Place: a.placeOf(e.home), Settlement: schema.Settlement{
+	if r.leftOut && r.capped > 0 {
+		terms.PaidElsewhere = float64(r.elsewhere) / perKWh
+	}
+	terms.Idle = (a.byCut || !a.final) && e.from >= a.End.Start() && r.brought == nil && !r.adopted
+	return Part{Served: r.served && !r.late, Since: e.since, After: a.cameAfter(e), Terms: terms, Place: a.placeOf(e.home), Settlement: schema.Settlement{
 		Event: r.event, Home: e.home, Transformer: e.transformer, Feeder: a.feederOf(e.transformer),
 		BaselineKWh: float64(r.baseline) / perKWh, ActualKWh: float64(r.actual) / perKWh, OtherEventsKWh: float64(r.elsewhere) / perKWh,
 		ReductionKWh: float64(r.baseline-r.actual-r.elsewhere) / perKWh, ReboundKWh: float64(r.rebound) / perKWh,
@@ -223,7 +230,7 @@ func JoinRows(parts []Part) (homes []Row) {
 		}
 		listed := func(p Part) bool { return p.Served && (p.Terms == nil || !p.Terms.Presumed) }
 		if leftOut || home.Served && (home.HeldFor != "" || slices.ContainsFunc(own, listed)) {
-			homes = append(homes, Row{home.Settlement, home.Place, leftOut && excused})
+			homes = append(homes, Row{home.Settlement, home.Place, leftOut && excused, paidElsewhere(own)})
 		}
 	}
 	return homes

@@ -84,7 +84,7 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, ope
 		e.inheritMarks(last)
 	}
 	for _, a := range s.accounts {
-		if !a.covers(e.transformer) && b.roll.Role(e.slot, a.ID).Planned {
+		if !a.covers(e.transformer) && b.roll.Role(e.slot, a.ID).hasPart() {
 			e.guestIn = append(e.guestIn, a.ID)
 		}
 		if !a.final && a.measures(e) && e.since >= a.End.Start() && e.findRow(a.ID) == nil && !last.tookPart(a.ID, here, b.roll.Role(e.slot, a.ID)) {
@@ -99,7 +99,7 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, ope
 // tookPart reports whether a device that has just moved was in an event before. The stay is its last, if that was here.
 func (e *entry) tookPart(event protocol.EventID, here bool, role Role) bool {
 	if !here {
-		return role.Planned
+		return role.hasPart()
 	}
 	r := e.findRow(event)
 	return r != nil && !r.late || r == nil && role.Armed && e.sheet.account(event) != nil && e.sheet.account(event).includes(e)
@@ -218,7 +218,7 @@ func (b *Book) endStays(s *sheet, held forecast.Held) {
 		}
 	}
 	for _, a := range s.accounts {
-		if !a.final && s.through >= a.until() {
+		if b.noteDepartures(s, a); !a.final && s.through >= a.until() {
 			b.tickLingering(s, a, held)
 		}
 	}

@@ -21,7 +21,8 @@ type stored struct {
 // storedRow is a Row, whose place the account has.
 type storedRow struct {
 	schema.Settlement `wire:"1"`
-	excused           bool `wire:"2"`
+	excused           bool    `wire:"2"`
+	paidElsewhere     float64 `wire:"3"`
 }
 
 // store writes down the rows of an account that has just been concluded.
@@ -29,7 +30,7 @@ func (b *Book) store(s *sheet, a *account, held forecast.Held) {
 	rows, moved := s.divide(a, b.claimsIn(s, a, held), b.movers(a.ID))
 	a.stored = &stored{moved: moved}
 	for _, row := range rows {
-		a.stored.rows = append(a.stored.rows, storedRow{row.Settlement, row.Excused})
+		a.stored.rows = append(a.stored.rows, storedRow{row.Settlement, row.Excused, row.PaidElsewhere})
 	}
 }
 
@@ -42,7 +43,7 @@ func (b *Book) storedRows(s *sheet, a *account) (rows []Row, moved []Part) {
 	}
 	rows, moved = make([]Row, len(a.stored.rows)), slices.Clone(a.stored.moved)
 	for i, row := range a.stored.rows {
-		rows[i] = Row{Settlement: row.Settlement, Place: a.placeOf(row.Home), Excused: row.excused}
+		rows[i] = Row{Settlement: row.Settlement, Place: a.placeOf(row.Home), Excused: row.excused, PaidElsewhere: row.paidElsewhere}
 		complete(&rows[i].Settlement)
 	}
 	for i := range moved {

@@ -159,8 +159,10 @@ func (m Means) Pay(leftOut *Row) schema.Settlement {
 	row.ReductionKWh, row.HoldoutKWh = 0, 0
 	for _, s := range leftOut.within() {
 		if sum := m[s]; sum != nil && sum.homes > 0 && !leftOut.Excused {
-			homes := float64(sum.homes)
-			row.ReductionKWh, row.HoldoutKWh, row.HeldKWh, row.HeldFor = sum.kWh/homes, sum.kWh/homes, sum.heldKWh/homes, sum.heldFor
+			// If another event cut it after all, that one pays for those kWh.
+			earns := func(kWh float64) float64 { return max(kWh/float64(sum.homes)-leftOut.PaidElsewhere, 0) }
+			sure := earns(sum.kWh)
+			row.ReductionKWh, row.HoldoutKWh, row.HeldKWh, row.HeldFor = sure, sure, earns(sum.kWh+sum.heldKWh)-sure, sum.heldFor
 			if row.Final = row.Final && row.HeldFor == ""; row.HeldFor == "" {
 				row.Ruling = sum.ruling
 			}

@@ -327,6 +327,9 @@ func (m *Terms) WriteWire(w *wire.Writer) {
 	if m.Excused {
 		w.Bool(15, bool(m.Excused))
 	}
+	if m.PaidElsewhere != 0 {
+		w.Float64(16, float64(m.PaidElsewhere))
+	}
 }
 
 // ReadWire is for package wire.
@@ -363,6 +366,8 @@ func (m *Terms) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.LeftOut)
 		case 15:
 			wire.ReadBool(r, &m.Excused)
+		case 16:
+			wire.ReadFloat64(r, &m.PaidElsewhere)
 		default:
 			r.Skip()
 		}
@@ -386,6 +391,7 @@ func (m *Terms) ClearWire() {
 	wire.Zero(&m.HeldShare)
 	wire.Zero(&m.LeftOut)
 	wire.Zero(&m.Excused)
+	wire.Zero(&m.PaidElsewhere)
 }
 
 // WriteWire is for package wire.
@@ -2059,6 +2065,9 @@ func (m *storedRow) WriteWire(w *wire.Writer) {
 	if m.excused {
 		w.Bool(2, bool(m.excused))
 	}
+	if m.paidElsewhere != 0 {
+		w.Float64(3, float64(m.paidElsewhere))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2071,6 +2080,8 @@ func (m *storedRow) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 2:
 			wire.ReadBool(r, &m.excused)
+		case 3:
+			wire.ReadFloat64(r, &m.paidElsewhere)
 		default:
 			r.Skip()
 		}
@@ -2081,6 +2092,7 @@ func (m *storedRow) ReadWire(r *wire.Reader) {
 func (m *storedRow) ClearWire() {
 	(*public.Settlement)(&m.Settlement).ClearWire()
 	wire.Zero(&m.excused)
+	wire.Zero(&m.paidElsewhere)
 }
 
 // WriteWire is for package wire.

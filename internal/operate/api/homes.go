@@ -79,6 +79,11 @@ func (s *service) home(ctx context.Context, id string) (schema.Home, story.Telle
 	}
 	events, err := s.backend.ScopedEvents(ctx)
 	teller := story.Teller{Zone: zone, Devices: home.Devices}
+	if withheld, failure := s.withheldAt(ctx, home.Transformer, home.Feeder); len(withheld) > 0 || failure != nil {
+		conceal(home.Devices)
+		home.Outstanding, home.Season = schema.Outstanding{}, nil
+		return home, teller, failure
+	}
 	for _, e := range events {
 		if e.Phase == schema.Scheduled && e.Covers(home.Transformer, home.Feeder) {
 			teller.Booked = append(teller.Booked, e.Event)
@@ -97,6 +102,13 @@ func (s *service) story(ctx context.Context, in *storyInput) (schema.Story, erro
 	if err != nil {
 		return schema.Story{}, err
 	}
+	withheld, err := s.withheldAt(ctx, home.Transformer, home.Feeder)
+	if err != nil {
+		return schema.Story{}, err
+	}
+	if slices.Contains(withheld, in.Event) {
+		return schema.Story{Home: home, Lines: []schema.StoryLine{}, Absent: withheldNote}, nil
+	}
 	var entries []schema.Entry
 	query, from := schema.RecordQuery{Home: in.Home, Event: in.Event}, time.Time{}
 	if in.Days > 0 {
@@ -104,7 +116,9 @@ func (s *service) story(ctx context.Context, in *storyInput) (schema.Story, erro
 		query.NeededFrom = from.AddDate(0, 0, -2) // for the plans that its first lines are about
 	}
 	err = s.backend.Record(ctx, query, func(entry schema.Entry) error {
-		entries = append(entries, entry)
+		if !givesAway(entry, withheld) {
+			entries = append(entries, entry)
+		}
 		return nil
 	})
 	if err != nil {

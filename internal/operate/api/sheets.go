@@ -38,7 +38,7 @@ var settlementSheet = sheet[schema.Settlement]{
 var evidenceSheet = sheet[schema.Evidence]{
 	header: slices.Concat([]string{
 		"event", "start", "end", "final", "home_id", "transformer_id", "feeder", "group", "rests_on", "cut_kwh", "baseline_kwh", "other_events_kwh", "meter_minutes",
-	}, drawHeader),
+	}, drawHeader, apartHeader, []string{"model_error_kwh"}),
 	more: func(e schema.Evidence) (headers []string) {
 		for _, source := range []string{"devices_kwh ", "meter_kwh "} {
 			for i := range e.DevicesKWh {
@@ -53,6 +53,7 @@ var evidenceSheet = sheet[schema.Evidence]{
 			string(e.Group), string(e.RestsOn), number(e.CutKWh), number(e.BaselineKWh), number(e.OtherEventsKWh), fmt.Sprint(e.MeterMinutes),
 		}
 		cells = append(cells, drawCells(e.Draw)...)
+		cells = append(append(cells, apartCells(e.Apart)...), number(e.ModelErrorKWh))
 		for _, kWh := range slices.Concat(e.DevicesKWh, e.MeterKWh) {
 			if cells = append(cells, ""); kWh != nil {
 				cells[len(cells)-1] = number(*kWh)
@@ -60,6 +61,15 @@ var evidenceSheet = sheet[schema.Evidence]{
 		}
 		return cells
 	},
+}
+
+var apartHeader = []string{"appliances_kwh", "appliances_baseline_kwh", "held_kwh", "ruled_kwh"}
+
+func apartCells(a *schema.Apart) []string {
+	if a == nil {
+		return make([]string, len(apartHeader))
+	}
+	return []string{number(a.AppliancesKWh), number(a.AppliancesBaselineKWh), number(a.HeldKWh), number(a.RuledKWh)}
 }
 
 var drawHeader = []string{"seed", "stratum", "unit", "weight", "mean_kw", "cycle_kw", "power_kw", "cold_c", "later_kw", "metered", "meter_before_kw"}

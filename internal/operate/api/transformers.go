@@ -72,7 +72,15 @@ func (s *service) ledger(ctx context.Context, in *ledgerInput) (schema.Ledger, e
 	if err := checkYear("from", from); err != nil {
 		return schema.Ledger{}, err
 	}
-	return s.backend.Ledger(ctx, in.Transformer, span)
+	ledger, err := s.backend.Ledger(ctx, in.Transformer, span)
+	if err != nil {
+		return ledger, err
+	}
+	withheld, err := s.withheldAt(ctx, in.Transformer, ledger.Transformer.Feeder)
+	if len(withheld) > 0 {
+		conceal(ledger.Devices)
+	}
+	return ledger, err
 }
 
 func (s *service) derate(ctx context.Context, in *derateInput) error {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/operate/story"
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -51,15 +52,48 @@ func (s *service) homeUses(ctx context.Context, in *useExport, yield func(schema
 	return err
 }
 
-// readRecord is selectRecord, with the names that the caller may have. One home's record is no list, and an override is its resident's doing.
+// One home's state says whether it is held, and a caller may ask for each in turn. Only an agent, who answers residents, is told that too.
+
+// withheldAt returns the events for which the caller is not told what a transformer's homes do.
+func (s *service) withheldAt(ctx context.Context, transformer, feeder string) ([]protocol.EventID, error) {
+	events, err := s.withheld(ctx)
+	if err != nil || len(events) == 0 || operatorOf(ctx).Role == schema.RoleAgent {
+		return nil, err
+	}
+	scoped, err := s.backend.ScopedEvents(ctx)
+	return slices.DeleteFunc(slices.Clone(events), func(id protocol.EventID) bool {
+		return slices.ContainsFunc(scoped, func(e control.ScopedEvent) bool { return e.ID == id && !e.Covers(transformer, feeder) })
+	}), err
+}
+
+const withheldNote = "Its plans and readings are shown only to operators and agents until a cut with a holdout has ended."
+
+// conceal leaves of some devices only what they are, and whether they are in touch.
+func conceal(devices []schema.DeviceState) {
+	for i, d := range devices {
+		devices[i] = schema.DeviceState{
+			ID: d.ID, Home: d.Home, Kind: d.Kind, RatedKW: d.RatedKW, LastReport: d.LastReport, Silent: d.Silent, CredentialVersion: d.CredentialVersion,
+			Withheld: true, Reading: "withheld", Summary: withheldNote,
+		}
+	}
+}
+
+// givesAway reports whether an entry shows that its home has a part in one of some events. An override is its resident's doing.
+func givesAway(entry schema.Entry, events []protocol.EventID) bool {
+	return entry.Action == nil && story.KindOf(entry) != "override" && slices.ContainsFunc(entry.Events, func(id protocol.EventID) bool { return slices.Contains(events, id) })
+}
+
+// readRecord is selectRecord, with the names that the caller may have. One home's record leaves those entries out.
 func (s *service) readRecord(ctx context.Context, read recordReader, query schema.RecordQuery, yield func(schema.Entry) error) error {
 	events, err := s.withheld(ctx)
 	if err != nil {
 		return err
 	}
-	secret := func(id protocol.EventID) bool { return slices.Contains(events, id) }
 	return selectRecord(ctx, read, query, func(entry schema.Entry) error {
-		if query.Home == "" && entry.Action == nil && story.KindOf(entry) != "override" && slices.ContainsFunc(entry.Events, secret) {
+		if givesAway(entry, events) {
+			if query.Home != "" {
+				return nil
+			}
 			entry.Transformer, entry.Home, entry.Device, entry.Figures = query.Transformer, "", "", nil
 		}
 		return yield(entry)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -21,12 +22,11 @@ func TestViewersGetNoListOfTheHomesThatACutWithAHoldoutHolds(t *testing.T) {
 		{Kind: schema.EntryHeadroom, At: evening.Start, Events: events, Figures: &schema.BookingFigures{Devices: []schema.DeviceFigures{{Device: "held-heater"}}}},
 	}
 	for _, r.holdingOut = range [][]protocol.EventID{events, {2}} {
-		for path, list := range map[string]bool{
-			"events/1/settlement": true, "events/1/settlement?format=csv": true, "record?event=1": true, "record?kind=all&format=csv": true, "record/page?event=1": true,
-			"record?home=held-home": false,
+		for _, path := range []string{
+			"events/1/settlement", "events/1/settlement?format=csv", "record?event=1", "record?kind=all&format=csv", "record/page?event=1", "record?home=held-home",
 		} {
 			for _, role := range []schema.Role{schema.RoleViewer, schema.RoleBilling, schema.RoleOperator} {
-				secret := list && r.holdingOut[0] == 1 && role != schema.RoleOperator
+				secret := r.holdingOut[0] == 1 && role != schema.RoleOperator
 				if _, got := r.send("GET /v1/"+path, role, ""); strings.Contains(got, "held-") == secret || strings.Contains(got, "message") {
 					t.Errorf("while %v hold out, %s gets for %s:\n%s", r.holdingOut, role, path, got)
 				}
@@ -59,6 +59,38 @@ func TestViewersListsOfASeasonDoNotCountACutWithAHoldout(t *testing.T) {
 			for _, role := range []schema.Role{schema.RoleViewer, schema.RoleBilling, schema.RoleOperator} {
 				secret := r.holdingOut[0] == 1 && role != schema.RoleOperator
 				if _, got := r.send("GET /v1/programmes/winter/"+path, role, ""); strings.Contains(got, `"events":1`) == secret || !strings.Contains(got, "held-home") {
+					t.Errorf("while %v hold out, %s gets for %s:\n%s", r.holdingOut, role, path, got)
+				}
+			}
+		}
+	}
+}
+
+func heldHeater() []schema.DeviceState {
+	return []schema.DeviceState{{ID: "heater", Kind: "heat_pump", Mode: protocol.ModePlan, PowerKW: 7777, Held: 7777, Plans: []protocol.Plan{{Version: 7777}}}}
+}
+
+func (b *backend) Home(context.Context, string) (schema.Home, error) {
+	return schema.Home{ID: "home", Transformer: "street", Feeder: "oak", Devices: heldHeater(), Season: &schema.HomeSeason{Hours: 7777}}, nil
+}
+
+func (b *backend) Ledger(context.Context, string, schema.Span) (schema.Ledger, error) {
+	return schema.Ledger{Devices: heldHeater()}, nil
+}
+
+func (b *backend) ScopedEvents(context.Context) ([]control.ScopedEvent, error) { return nil, nil }
+func (b *backend) Events(context.Context) ([]schema.Event, error)              { return nil, nil }
+
+func TestAViewerCannotLookUpWhetherOneHomeIsHeld(t *testing.T) {
+	r := newRig(t)
+	for _, r.holdingOut = range [][]protocol.EventID{{1}, nil} {
+		for _, path := range []string{"homes/home", "homes/home/story", "homes/home/story?event=1", "transformers/street/ledger"} {
+			for _, role := range []schema.Role{schema.RoleViewer, schema.RoleBilling, schema.RoleAgent, schema.RoleOperator} {
+				if role == schema.RoleAgent && strings.HasSuffix(path, "ledger") {
+					continue
+				}
+				secret := r.holdingOut != nil && role != schema.RoleOperator && role != schema.RoleAgent
+				if _, got := r.send("GET /v1/"+path, role, ""); strings.Contains(got, "7777") == secret || !strings.Contains(got, "heater") {
 					t.Errorf("while %v hold out, %s gets for %s:\n%s", r.holdingOut, role, path, got)
 				}
 			}

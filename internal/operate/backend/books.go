@@ -38,9 +38,11 @@ func (b *Backend) whileLeading(ctx context.Context, every time.Duration, what st
 	}
 }
 
-// KeepBooks runs CloseEvents on the control group's leader, until ctx ends.
+// KeepBooks runs CloseEvents and GiveBackHoldouts on the control group's leader, until ctx ends.
 func (b *Backend) KeepBooks(ctx context.Context) {
-	b.whileLeading(ctx, booksCheck, "close an event", b.CloseEvents)
+	b.whileLeading(ctx, booksCheck, "keep an event's books", func(ctx context.Context) error {
+		return errors.Join(b.GiveBackHoldouts(ctx), b.CloseEvents(ctx))
+	})
 }
 
 // CloseEvents stores the scaling of each event whose sections have all been concluded, and makes a book for each of a programme whose rows are final.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/holdout"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/state/control"
@@ -24,9 +25,22 @@ func (b *Backend) Evidence(ctx context.Context, id protocol.EventID, yield func(
 	if b.holdoutSecret(id) {
 		return schema.Errorf(schema.Conflict, "the homes that event %d left out stay secret until the later cuts that may leave them out too have ended", id)
 	}
+	report, sums, err := b.modelled(ctx, id, schema.ReductionQuery{})
+	if err != nil {
+		return err
+	}
+	var modelError float64
+	if estimate := sums.Estimate(); estimate != nil {
+		modelError = holdout.BandWidth * estimate.Unspoken * report.End.Sub(report.Start).Hours()
+	}
+	ruling := b.rulings(id).On(schema.DoubtLostPlans, "")
 	yieldEach := func(homes []settle.HomeIntervals) error {
 		for i := range homes {
-			if err := yield(b.evidence(&event, &homes[i])); err != nil {
+			e := b.evidence(&event, &homes[i])
+			if e.ModelErrorKWh = modelError; ruling != nil && e.Apart != nil {
+				e.Apart.RuledKWh = ruling.PaidShare() * e.Apart.HeldKWh
+			}
+			if err := yield(e); err != nil {
 				return err
 			}
 		}
@@ -67,7 +81,7 @@ func (b *Backend) evidence(event *schema.Event, h *settle.HomeIntervals) schema.
 	}
 	e := schema.Evidence{
 		Event: event.ID, Start: event.Call.Start, End: event.End, Final: h.Final,
-		Home: h.Home, Transformer: h.Transformer, Group: schema.GroupFree, RestsOn: h.RestsOn, Draw: h.Draw,
+		Home: h.Home, Transformer: h.Transformer, Group: schema.GroupFree, RestsOn: h.RestsOn, Apart: h.Apart, Draw: h.Draw,
 		CutKWh: h.CutWh / 1000, BaselineKWh: h.BaselineWh / 1000, OtherEventsKWh: h.OtherEventsWh / 1000,
 		From: from.Start().Time(), DevicesKWh: inWindow(h.Devices), MeterKWh: inWindow(h.Meter), MeterMinutes: int(h.MeterMinutes),
 	}

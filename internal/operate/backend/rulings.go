@@ -122,7 +122,7 @@ func (b *Backend) draftRuling(ctx context.Context, rule *control.Rule, shards []
 	paid, standing := control.Paid{KWh: payable(rows, rule.Share)}, b.rulings(rule.Event)
 	before, after := scaling.leftOut(standing), scaling.leftOut(append(slices.Clip(standing), *rule))
 	for _, home := range slices.Sorted(maps.Keys(before)) {
-		if settled := before[home].HeldKWh - after[home].HeldKWh; settled > 0 {
+		if settled := before[home].HeldKWh - after[home].HeldKWh; before[home] != after[home] {
 			paid.Holdouts, paid.HoldoutHeldKWh = paid.Holdouts+1, paid.HoldoutHeldKWh+settled
 			paid.HoldoutKWh += after[home].ReductionKWh - before[home].ReductionKWh
 		}

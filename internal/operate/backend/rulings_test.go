@@ -34,3 +34,12 @@ func TestHouseMetersSizeWhatIsHeldOnlyIfTheyCanTell(t *testing.T) {
 		}
 	}
 }
+
+func TestARulingsFigureIsPaidWholeThoughSomeRowsReachTheirBaselines(t *testing.T) {
+	rows := []schema.Settlement{{HeldFor: schema.DoubtLostPlans, HeldKWh: 2, ActualKWh: 2}, {HeldFor: schema.DoubtLostPlans, HeldKWh: 1, ActualKWh: 3}}
+	for ofAll, want := range map[float64]float64{0: 0, 0.5: 1.5, 1: 3, 1.5: 4.5, 4: 5} {
+		if paid := payable(rows, shareFor(rows, ofAll)); math.Abs(paid-want) > 1e-6 {
+			t.Errorf("%.1f times the held kWh pays %.3f", ofAll, paid)
+		}
+	}
+}

@@ -98,16 +98,22 @@ func (s *session) writeDevices(p page, devices []schema.DeviceState) {
 	for _, d := range devices {
 		indoor := cmp.Or(d.Reading, "-")
 		var mode, draw any = modeNames[d.Mode], d.PowerKW
-		if d.LastReport.IsZero() {
+		switch {
+		case d.LastReport.IsZero():
 			mode, draw = "-", "-"
-		} else if d.Silent {
+		case d.Silent:
 			mode, draw, indoor = "silent", "-", "-"
+		case d.Withheld:
+			mode, draw = "withheld", "-"
 		}
 		p.row(d.ID, d.Home, d.Kind, s.age(d.LastReport), mode, draw, indoor, s.turns(d))
 	}
 }
 
 func (s *session) turns(device schema.DeviceState) string {
+	if device.Withheld {
+		return "withheld until the cut ends"
+	}
 	if device.PlanUnknown {
 		return "unknown since the restore"
 	}

@@ -10,6 +10,7 @@ declare namespace API {
   interface AlarmSummary { feeders: number; groups: AlarmGroup[] | null; unacknowledged: number }
   interface Amendment { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; shape?: AskStep[] | null; start?: string }
   interface AnsweredStep { admitted_kw: number; asked_kw: number; from: string; until: string }
+  interface Apart { appliances_baseline_kwh: number; appliances_kwh: number; held_kwh: number; ruled_kwh: number }
   interface AskStep { ask_kw?: number; ask_kw_per_home?: number; for_min: number }
   interface BackupPolicy { every_hours?: number; failure?: string; keep?: number; last?: ScheduledBackup; recipients?: string[] | null; version?: number }
   interface BackupSaved { age_s?: number }
@@ -33,7 +34,7 @@ declare namespace API {
   interface DeviceCounts { armed: number; current: number; planned: number }
   interface DeviceFigures { battery?: boolean; booked?: boolean; device: string; held?: number; issued?: number; kind?: string; normal?: number; owed?: number; rated: number; running?: number; strips?: number; usable?: number }
   interface DeviceRow { capacity_kwh?: number; device_id: string; home_id: string; kind: string; may_export?: boolean; min_rest_s: number; min_run_s: number; rated_kw: number; reserve_kwh?: number; round_trip_pct?: number; status: 'active' | 'removed'; strips_kw: number }
-  interface DeviceState { car?: Car; course?: Course; credential_version?: number; held?: number; held_for?: HeldFor[] | null; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery' | 'water_heater' | 'car_charger'; last_report?: string; mode: number; outstanding?: boolean; plan_unknown?: boolean; plans?: Plan[] | null; power_kw: number; rated_kw: number; reading?: string; setpoint_c?: number; silent?: boolean; stored_kwh?: number; summary?: string }
+  interface DeviceState { car?: Car; course?: Course; credential_version?: number; held?: number; held_for?: HeldFor[] | null; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery' | 'water_heater' | 'car_charger'; last_report?: string; mode: number; outstanding?: boolean; plan_unknown?: boolean; plans?: Plan[] | null; power_kw: number; rated_kw: number; reading?: string; setpoint_c?: number; silent?: boolean; stored_kwh?: number; summary?: string; withheld?: boolean }
   interface Diff { added: number; changed: number; removed?: number; skipped?: number; unchanged: number }
   interface Draw { cold_c: number; cycle_kw: number; later_kw: number; mean_kw: number; meter_before_kw: number; metered: boolean; power_kw: number; seed: string; stratum: string; unit: string; weight: number }
   interface Entry { action?: Action; at: string; device?: string; echo?: boolean; events?: number[] | null; figures?: BookingFigures; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
@@ -41,7 +42,7 @@ declare namespace API {
   interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; promises?: Promise[] | null; reason?: string; replaces?: number; revision: number; series?: number; shed?: string; shortfall?: Shortfall; steps?: AnsweredStep[] | null; unconfirmed?: boolean; unconfirmed_end?: string }
   interface EventAhead { event: number; summary: string }
   interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; late_homes?: number; late_recovery?: string; missing_shards?: number; moving_kw: number; outstanding?: Outstanding; recovered_by?: string }
-  interface Evidence { baseline_kwh: number; cut_kwh: number; devices_kwh: number[] | null; draw?: Draw; end: string; event: number; feeder: string; final: boolean; from: string; group: 'held' | 'free' | 'holdout'; home: string; meter_kwh: number[] | null; meter_minutes?: number; other_events_kwh: number; rests_on?: 'device' | 'estimate' | 'class_mean' | 'house_meter' | 'transformer_meter'; start: string; transformer: string }
+  interface Evidence { apart?: Apart; baseline_kwh: number; cut_kwh: number; devices_kwh: number[] | null; draw?: Draw; end: string; event: number; feeder: string; final: boolean; from: string; group: 'held' | 'free' | 'holdout'; home: string; meter_kwh: number[] | null; meter_minutes?: number; model_error_kwh: number; other_events_kwh: number; rests_on?: 'device' | 'estimate' | 'class_mean' | 'house_meter' | 'transformer_meter'; start: string; transformer: string }
   interface Fallback { on: number; period: number; until: number; wait: number }
   interface Fault { block?: string[] | null; clock_step_s?: number; clock_synchronised?: boolean; disk_full?: boolean; fsync_ms?: number; spoil_shard?: number }
   interface Feeder { homes: number; name: string; region?: string; substation?: string; transformers: number }
@@ -140,7 +141,7 @@ declare namespace API {
   interface Retarget { ask_kw?: number; ask_kw_per_home?: number; min_kw?: number; min_kw_per_home?: number }
   interface RowChange { change: string; id: string; table: string }
   interface RowError { id?: string; line?: number; message: string; table: string }
-  interface Ruling { answer: 'made' | 'cancelled' | 'two_meters' | 'one_meter' | 'electric' | 'gas'; by: string; dry_run?: boolean; event: number; held_kwh: number; homes?: string[] | null; paid_kwh: number; rows: number; sized_by?: 'estimate' | 'house_meters' | 'operator' }
+  interface Ruling { answer: 'made' | 'cancelled' | 'two_meters' | 'one_meter' | 'electric' | 'gas'; by: string; dry_run?: boolean; event: number; held_kwh: number; holdout_kwh?: number; holdouts?: number; homes?: string[] | null; paid_kwh: number; rows: number; sized_by?: 'estimate' | 'house_meters' | 'operator' }
   interface RulingRequest { answer: 'made' | 'cancelled' | 'two_meters' | 'one_meter' | 'electric' | 'gas'; homes?: string[] | null; kwh?: number; shown_kwh?: number }
   interface SafeToStop { reason: string; safe: boolean; server: string; site?: string }
   interface ScheduledBackup { bytes: number; path: string; server: string; taken: string }

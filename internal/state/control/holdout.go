@@ -39,31 +39,44 @@ func (s *State) MayHaveHoldout(id protocol.EventID) bool {
 	return e != nil && e.order.Seed != 0
 }
 
-// HoldoutSecret reports whether nobody may yet be told which homes an event has left out. That is until its cut has ended, and
-// that of every event which may keep the same homes out. Whoever knew them could make the event seem to give more.
+// HoldoutSecret reports whether nobody may yet be told which homes an event has left out. Whoever knew them could make it seem to give more.
 func (s *State) HoldoutSecret(id protocol.EventID, now protocol.Instant) bool {
-	own := s.event(id)
-	if own == nil || own.order.Seed == 0 {
-		return false
-	}
-	return slices.ContainsFunc(s.events, func(e *event) bool {
-		end, holds := e.holdsOutUntil(now)
-		if !holds {
-			return false
-		}
-		return e == own || e.series != 0 && e.series == own.series || e.order.Seed == own.order.Seed ||
-			commitment.Touch(commitment.Span{From: e.order.Start, Until: end}, commitment.Span{From: own.order.Start, Until: own.lastEnd()})
-	})
+	return slices.Contains(s.HoldingOut(now), id)
 }
 
-// HoldingOut returns the events that may have a holdout, and whose cuts have yet to end.
+// HoldingOut returns the events whose holdouts are secret, in order. One is until its cut has ended, and that of every event
+// which may keep the same homes out. A holdout passes from each event to the next, so a chain of them is secret until its last has ended.
 func (s *State) HoldingOut(now protocol.Instant) (ids []protocol.EventID) {
+	var secret, past []*event
 	for _, e := range s.events {
 		if _, holds := e.holdsOutUntil(now); holds {
-			ids = append(ids, e.order.Event)
+			secret = append(secret, e)
+		} else if e.order.Seed != 0 && e.decision != schema.Refused {
+			past = append(past, e)
 		}
 	}
+	for i := 0; i < len(secret); i++ {
+		later := secret[i]
+		ids = append(ids, later.order.Event)
+		past = slices.DeleteFunc(past, func(e *event) bool {
+			shares := e.mayShareHoldout(later, now)
+			if shares {
+				secret = append(secret, e)
+			}
+			return shares
+		})
+	}
+	slices.Sort(ids)
 	return ids
+}
+
+func (e *event) mayShareHoldout(other *event, now protocol.Instant) bool {
+	span := func(e *event) commitment.Span {
+		end, _ := e.holdsOutUntil(now)
+		return commitment.Span{From: e.order.Start, Until: max(end, e.lastEnd())}
+	}
+	return e.series != 0 && e.series == other.series || e.order.Seed == other.order.Seed || e.successor == other.order.Event ||
+		commitment.Touch(span(e), span(other))
 }
 
 // holdsOutUntil returns the end of its cut, and reports whether it may be leaving homes out until then.

@@ -1,7 +1,10 @@
 package control_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/control"
@@ -63,6 +66,26 @@ func TestAHoldoutIsSecretUntilTheLastPeakThatKeepsItHasEnded(t *testing.T) {
 	for minutes, want := range map[protocol.Minute]bool{0: true, 100: true, 2*protocol.Horizon + 79: true, 2*protocol.Horizon + 80: false} {
 		if secret := c.state.HoldoutSecret(1, (evening.Minute() + minutes).Start()); secret != want {
 			t.Errorf("after %d minutes, it is secret: %v", minutes, secret)
+		}
+	}
+}
+
+func TestAHoldoutIsSecretWhileAChainOfCallsMayKeepIt(t *testing.T) {
+	const apart = 7 * 60
+	s := largeTown(t, wire.CurrentFormat, 1)
+	for i, minutes := range []time.Duration{0, apart, 2 * apart, 5 * apart} {
+		call := smallCall(fmt.Sprint("call-", i))
+		call.Start = call.Start.Add(minutes * time.Minute)
+		decide := &control.Decide{Event: protocol.EventID(i + 1), Answer: &control.Answer{Decision: schema.Admitted, Firm: 1000}}
+		for _, change := range []control.Change{&control.Call{Call: call}, decide} {
+			if _, err := s.Apply(&control.Command{At: evening, By: "ann", Change: change}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	for minutes, want := range map[protocol.Minute][]protocol.EventID{apart + 100: {1, 2, 3, 4}, 2*apart + 100: {4}} {
+		if got := s.HoldingOut((evening.Minute() + minutes).Start()); !slices.Equal(got, want) {
+			t.Errorf("after %d minutes, the holdouts of %v are secret", minutes, got)
 		}
 	}
 }

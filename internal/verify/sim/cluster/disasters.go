@@ -114,7 +114,7 @@ func (d *disasters) restored(b *backup) {
 			d.within(20, func() { d.change(e.ID, schema.ChangeRequest{Confirm: true}) })
 		}
 	}
-	if d.chance(0.5) {
+	if d.passwords != nil && d.chance(0.5) {
 		d.within(20, d.revoke)
 	}
 }

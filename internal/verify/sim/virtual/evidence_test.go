@@ -194,7 +194,7 @@ func checkEvaluation(t *testing.T, evidence []schema.Evidence, report schema.Red
 	api.New(exporter{evidence: evidence}, slog.New(slog.DiscardHandler)).ServeHTTP(answer, request)
 	export, meters := filepath.Join(t.TempDir(), "evidence.csv"), filepath.Join(t.TempDir(), "meters.csv")
 	must[int](t)(0, os.WriteFile(export, answer.Body.Bytes(), 0o600))
-	must[int](t)(0, os.WriteFile(meters, likeDays(evidence[:2], report), 0o600))
+	must[int](t)(0, os.WriteFile(meters, likeDays(evidence[:3], report), 0o600))
 	said, err := exec.CommandContext(t.Context(), "python3", "../../../../examples/evaluate/evaluate.py", export, "--meters", meters).CombinedOutput()
 	t.Logf("%d bytes a home:\n%s", answer.Body.Len()/len(evidence), said)
 	figures := func(prefix, format string, into ...any) {
@@ -207,11 +207,7 @@ func checkEvaluation(t *testing.T, evidence []schema.Evidence, report schema.Red
 	figures("model", "%f", &model)
 	figures("holdout", "%f kWh +/- %f", &total, &band)
 	figures("ten in ten", "%f", &standard)
-	within := 0.02
-	if report.Holdout.SpeaksFor < len(evidence) { // the report's band also has the model's error for the rest
-		within = 0.05
-	}
-	if h := report.Holdout; math.Abs(model-h.ModelledKWh) > 0.5 || math.Abs(total-h.AloneKWh) > 0.5 || math.Abs(band/h.AloneErrorKWh-1) > within {
+	if h := report.Holdout; math.Abs(model-h.ModelledKWh) > 0.5 || math.Abs(total-h.AloneKWh) > 0.5 || math.Abs(band/h.AloneErrorKWh-1) > 0.02 {
 		t.Errorf("the report has %.1f kWh, and %+v", report.CutKWh, h)
 	}
 	if want := report.End.Sub(report.Start).Hours() * float64(len(evidence)); math.Abs(standard-want) > 0.1 {
@@ -220,10 +216,11 @@ func checkEvaluation(t *testing.T, evidence []schema.Evidence, report schema.Red
 }
 
 // likeDays returns three weeks of meters that draw 2 kW on days like the event's, and 5 on others. On its own they draw a tenth more, and 1 kW less in the cut.
+// The first home has a second meter, which was not read for the cut.
 func likeDays(homes []schema.Evidence, report schema.Reduction) []byte {
 	const step = time.Minute
 	weekend := func(at time.Time) bool { return at.Weekday() == time.Saturday || at.Weekday() == time.Sunday }
-	text := []byte("home_id,interval_end,interval_min,kwh\n")
+	text := []byte("home_id,meter_id,interval_end,interval_min,kwh\n")
 	for from := report.Start.AddDate(0, 0, -21); from.Before(report.End); from = from.Add(step) {
 		kW := 2.0
 		switch {
@@ -235,7 +232,10 @@ func likeDays(homes []schema.Evidence, report schema.Reduction) []byte {
 			kW = 5
 		}
 		for _, home := range homes {
-			text = fmt.Appendf(text, "%s,%s,1,%.9f\n", home.Home, from.Add(step).Format(time.RFC3339), kW*step.Hours())
+			text = fmt.Appendf(text, "%s,house,%s,1,%.9f\n", home.Home, from.Add(step).Format(time.RFC3339), kW*step.Hours())
+		}
+		if from.Before(report.Start) {
+			text = fmt.Appendf(text, "%s,heat,%s,1,%.9f\n", homes[0].Home, from.Add(step).Format(time.RFC3339), kW*step.Hours())
 		}
 	}
 	return text
@@ -253,10 +253,11 @@ timeline:
 		call = "- {at: d1 16:05, do: call_event, event: E1, start: d1 17:00, duration_min: 60, ask_kw_per_home: 0.3}\n"
 	)
 	for name, steps := range map[string]string{
-		"protection": "- {at: d1 15:05, do: protect, scope: all}\n" + call,
-		"an overlap": call + "- {at: d1 16:30, do: call_event, event: E2, start: d1 17:30, duration_min: 60, ask_kw_per_home: 0.2}\n",
-		"frozen":     call + "- {at: d1 16:55, do: freeze_device_figures, pct_of_devices: 20, for_min: 75}\n",
-		"a cancel":   call + "- {at: d1 17:38, do: cancel_event, event: E1}\n",
+		"protection":     "- {at: d1 15:05, do: protect, scope: all}\n" + call,
+		"an overlap":     call + "- {at: d1 16:30, do: call_event, event: E2, start: d1 17:30, duration_min: 60, ask_kw_per_home: 0.2}\n",
+		"frozen":         call + "- {at: d1 16:55, do: freeze_device_figures, pct_of_devices: 20, for_min: 75}\n",
+		"tanks and cars": call + "home_model:" + strings.Split(strings.Split(withAppliances, "home_model:")[1], "grid:")[0],
+		"a cancel":       call + "- {at: d1 17:38, do: cancel_event, event: E1}\n",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -185,3 +185,43 @@ timeline:
 		t.Errorf("the %s report has %.2f kWh a home of preheating and saves %.2f, for a true %.2f and %.2f", report.Method, report.PreheatKWh/400, report.NetKWh/400, preheat, net)
 	}
 }
+
+func TestAHoldoutThatIsTooSmallToMeasureByIsGivenBack(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	night := strings.Replace(fmt.Sprintf(holdoutNight, ""), "timeline:\n", "timeline:\n- {at: d1 16:30, do: opt_out_homes, scope: elm, homes: 450, for_min: 600}\n", 1)
+	watch(t, strings.Replace(night, "end: d1 18:30", "end: d1 17:10", 1), func(minutes protocol.Minute, b *backend.Backend) {
+		if minutes != 35 {
+			return
+		}
+		before, _, _ := drawOf(b, 1)
+		must[int](t)(0, b.GiveBackHoldouts(t.Context()))
+		if after, _, _ := drawOf(b, 1); len(before) == 0 || len(before) >= schema.FewestLeftOut || len(after) > 0 {
+			t.Errorf("%d homes were drawn, and %d stay left out", len(before), len(after))
+		}
+	})
+}
+
+func TestAHoldoutDoesNotSpeakForHomesThatNeverHeardOfAnAmendment(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	night := strings.NewReplacer("16:50", "16:52", "ask_kw_per_home: 0.5", "ask_kw_per_home: 3").Replace(holdoutNight)
+	watch(t, fmt.Sprintf(night, `- {at: d1 16:54, do: cut_links, scope: all, pct_of_devices: 10, for_min: 75}
+- {at: d1 16:55, do: call_event, event: E2, replaces: E1, start: d1 17:00, duration_min: 60, ask_kw_per_home: 0.3}
+`), func(minutes protocol.Minute, b *backend.Backend) {
+		if minutes != 120 {
+			return
+		}
+		var standing, cut int
+		for _, home := range collect(t, func(yield func(schema.Evidence) error) error { return b.Evidence(t.Context(), 2, yield) }) {
+			if home.Draw != nil && home.Draw.Weight > 0 {
+				if standing++; home.Group != schema.GroupHoldout {
+					cut++
+				}
+			}
+		}
+		if standing == 0 || cut > 0 {
+			t.Errorf("%d of the %d homes that stand for others were cut", cut, standing)
+		}
+	})
+}

@@ -36,10 +36,10 @@ export async function home(query, id) {
       Device: device => device.id,
       Kind: device => words(device.kind),
       State: device => [
-        device.silent ? badge('silent', 'warning') : badge(...(device.last_report && modes[device.mode]) || ['unknown', '']),
+        device.silent ? badge('silent', 'warning') : device.withheld ? badge('withheld', '') : badge(...(device.last_report && modes[device.mode]) || ['unknown', '']),
         device.outstanding && badge('a change is not in force', 'critical')],
       Heard: device => ago(device.last_report),
-      '#Power': device => (device.last_report && !device.silent ? kw(device.power_kw) : '–'),
+      '#Power': device => (device.last_report && !device.silent && !device.withheld ? kw(device.power_kw) : '–'),
       '#Reading': reading,
     }, 'No devices are enrolled.')),
     enrolment(home),

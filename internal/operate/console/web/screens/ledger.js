@@ -141,7 +141,7 @@ function laneOf(device, _index, all) {
       ...barsOf(plan.caps, after, watts => (watts !== 0 ? (held ? 'granted' : 'pending') : held && 'other')),
       ...barsOf(plan.discharge, after, watts => held && watts > 0 && 'supply')];
   });
-  const note = device.outstanding ? 'outstanding' : device.mode === overridden ? 'override' : device.silent ? 'silent' : role;
+  const note = device.outstanding ? 'outstanding' : device.mode === overridden ? 'override' : device.silent ? 'silent' : device.withheld ? 'withheld' : role;
   return { label: alike.length > 1 ? device.id : device.home, href: api.path`#/homes/${device.home}`, note, bars };
 }
 
