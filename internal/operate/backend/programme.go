@@ -133,7 +133,7 @@ func (b *Backend) checkLimits(ctx context.Context, command *control.Command) err
 	if b.Host.PeekControl(func(s *control.State) { programme, _ = s.ProgrammeAt(minuteOf(event.Call.Start)) }); err != nil || !programme.Any() {
 		return err
 	}
-	schedule, err := b.settledSchedule(ctx, shards)
+	schedule, err := b.settledSchedule(ctx, revise.Event, shards)
 	if err == nil {
 		err = b.syncShards(ctx, shards)
 	}

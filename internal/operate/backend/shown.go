@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -48,7 +49,7 @@ func (b *Backend) checkExtension(ctx context.Context, command *control.Command, 
 	if revise.ShownKW == nil {
 		return b.awaitTurn(ctx, command, shards)
 	}
-	schedule, err := b.settledSchedule(ctx, shards)
+	schedule, err := b.settledSchedule(ctx, revise.Event, shards)
 	if err != nil {
 		return err
 	}
@@ -93,11 +94,11 @@ func (b *Backend) checkSeries(ctx context.Context, command control.Command, peak
 }
 
 // settledSchedule returns the events' ends once no call is being decided, and some shards know of all. Such a call may be taking the
-// same homes, and shards count it only once it is admitted.
-func (b *Backend) settledSchedule(ctx context.Context, shards []grid.Shard) (schedule control.Schedule, err error) {
+// same homes, and shards count it only once it is admitted. It also waits for the answers to one event's extensions, which a change to that builds on.
+func (b *Backend) settledSchedule(ctx context.Context, id protocol.EventID, shards []grid.Shard) (schedule control.Schedule, err error) {
 	var decided shard.Version
 	err = b.await(ctx, decisionPatience, func(s *control.State) bool {
-		if schedule.Mark == 0 && s.Pending() == nil {
+		if schedule.Mark == 0 && s.Pending() == nil && !s.Extending(id) {
 			schedule, decided = s.Schedule(), s.Version()
 		}
 		return schedule.Mark != 0 && !slices.ContainsFunc(shards, func(to grid.Shard) bool { return !s.CaughtUp(to, decided) })

@@ -61,7 +61,7 @@ func (b *Backend) answerTarget(ctx context.Context, command *control.Command) er
 	if err != nil {
 		return err
 	}
-	schedule, err := b.settledSchedule(ctx, shards)
+	schedule, err := b.settledSchedule(ctx, retarget.Event, shards)
 	if err == nil {
 		_, err = peek(b, consider) // as it stands after that wait
 	}

@@ -58,6 +58,11 @@ func (s *State) Confirming(shards []grid.Shard) bool {
 	})
 }
 
+// Extending reports whether some shard has yet to tell what an extension of an event gives. Until then its promise is not known.
+func (s *State) Extending(id protocol.EventID) bool {
+	return slices.ContainsFunc(s.desired.yields, func(y YieldWanted) bool { return y.Event == id && !s.Added(y).Empty() })
+}
+
 // CheckAgain is the message that refuses an extension or a target whose Checked is out of date.
 const CheckAgain = "another change came while this extension was checked against the programme's limits; try again"
 

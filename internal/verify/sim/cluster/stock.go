@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// modelError is how far a forecast of some homes' heating may pass the truth.
-	modelError = 1.1
+	// modelError is how far a forecast of the heating of 20 homes may pass the truth. On this mild night, after a colder week, some are 14% high.
+	modelError = 1.2
 	// newsTakes is how long the dispatcher has to learn of an override, or to miss a device.
 	newsTakes = 6 * protocol.OneMinute
 	// joinsWithin is how long after its answer a request may still add to a promise.
