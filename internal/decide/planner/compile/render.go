@@ -106,6 +106,9 @@ func Sample(f *constraint.Frame, schedule protocol.Schedule, phase protocol.Minu
 // Render completes a plan with a unit's ideal. It leaves the time before the origin to NextWave. Old is the plan that the device follows, or nil.
 func Render(plan, old *protocol.Plan, t *constraint.Timeline, s *allocate.Site, u *allocate.Unit) {
 	plan.Caps = renderCaps(plan.CutEnd, old != nil && old.Restart < t.Origin() && old.CutEnd >= plan.CutEnd, t, s.Phase, u)
+	if old != nil && plan.CutEnd != 0 && plan.CutEnd <= t.Origin() && t.Origin() < old.CutEnd {
+		plan.Caps = handOver(plan.Caps, old.Caps, t.Origin(), t.Origin()+protocol.Minute(u.Home%staggerMinutes), u.Ideal.Caps[1] > 0)
+	}
 	plan.FloorBelow, plan.Reserve = u.FloorBelow, u.Reserve
 	for k := 1; u.Supply != nil && k <= len(t.Steps); k++ {
 		limit := protocol.Free
@@ -126,6 +129,18 @@ func Render(plan, old *protocol.Plan, t *constraint.Timeline, s *allocate.Site, 
 		plan.Fallback.On = max(protocol.Minute(duty*float32(fallbackPeriod)), protocol.Minute(u.MinRun*60)+1)
 		plan.Fallback.Period = max(fallbackPeriod, protocol.Minute(float32(plan.Fallback.On)/duty))
 	}
+}
+
+// handOver keeps the old turns of a cut that ends at the origin, until the device's own minute in the stagger. Restarts are spread
+// over those minutes, so the cut would first deepen if every turn stopped at once. A turn that would not go on does not begin.
+func handOver(caps, old protocol.Schedule, origin, until protocol.Minute, goesOn bool) protocol.Schedule {
+	running := old.At(origin-1) > 0
+	return ledger.Rewrite(caps, origin, until, func(m protocol.Minute, limit protocol.Watts) protocol.Watts {
+		if running = running && old.At(m) > 0; limit == 0 && (running || goesOn && old.At(m) > 0) {
+			return old.At(m)
+		}
+		return limit
+	})
 }
 
 // DropIdleBoost takes the boost out of a plan unless it holds the heater back afterwards. A plan that was trimmed or withdrawn may no longer do so.
