@@ -152,7 +152,7 @@ func (s replanned) Read(position int, into *planner.Transformer) {
 // readPlan tells the planner how a device's plan stands to its permit. Ordered says that some order covers its transformer.
 func (o *Owner) readPlan(d *planner.Device, account *ledger.Account, ordered bool) {
 	plan, now := account.Newest(), o.now.Minute()
-	d.Fixed = o.fixed(account.Slot)
+	d.Fixed, d.Unsure = o.fixed(account.Slot), d.RecoverOnly && o.state.UnsureUntil(account) > now
 	if plan == nil || plan.End() <= now || d.Fixed {
 		return
 	}

@@ -251,13 +251,45 @@ func confine(w *compile.Wish, old *protocol.Plan, m *allocate.Terms, now protoco
 
 // guardPromises deepens what is promised by any lull that thermostats would have had together, where plans are for recovery alone.
 // Turns that are given back in a cut then stay given, since no later round may cut afresh.
+//
+// A moved target is met closely instead. A device whose plan is unknown is not counted on for it, but no neighbour makes up for it either.
 func (r *round) guardPromises() {
-	if !slices.ContainsFunc(r.sites, func(s site) bool { return !s.view.Recovering }) {
-		for k := range r.Steps {
-			if step := &r.Steps[k]; step.Promised > 0 {
-				step.Promised += max(0, r.Feeder.Baseline[k]-r.Mean(&r.Outlook.Load, k))
+	recovering := !slices.ContainsFunc(r.sites, func(s site) bool { return !s.view.Recovering })
+	for k := range r.Steps {
+		switch step := &r.Steps[k]; {
+		case r.followsTarget(k):
+			overcharged := r.overcharged(k)
+			step.Ask, step.Promised = max(0, step.Ask-overcharged), max(0, step.Promised-overcharged)
+		case recovering && step.Promised > 0:
+			step.Promised += max(0, r.Feeder.Baseline[k]-r.Mean(&r.Outlook.Load, k))
+		}
+	}
+}
+
+// followsTarget reports whether an order that is in force in step k has had its target moved.
+func (r *round) followsTarget(k int) bool {
+	return slices.ContainsFunc(r.orders, func(o Order) bool { return o.Followed && o.cut().Has(r.Steps[k].From) })
+}
+
+// overcharged returns the kW by which the heaters in scope whose plans are unknown are taken to pass their usual draw in step k.
+func (r *round) overcharged(k int) (kW float32) {
+	for i := range r.sites {
+		for j, m := range r.sites[i].members {
+			if u := &r.sites[i].Units[j]; m.unsure && u.Felt && r.sites[i].InScope.Has(k) {
+				kW += max(0, u.Full-u.Drain[k])
 			}
 		}
+	}
+	return kW
+}
+
+// findSurplus marks the steps in which the plans in force, which have just been simulated, give far more than a moved target.
+// Plans for recovery alone keep their cuts in all others.
+func (r *round) findSurplus() {
+	const far = 1.25
+	for k := range r.Steps {
+		step := &r.Steps[k]
+		step.Surplus = r.followsTarget(k) && r.Given(k) > far*max(step.Ask, step.Promised)+r.Feeder.Swing()
 	}
 }
 

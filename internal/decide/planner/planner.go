@@ -242,6 +242,7 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 	p.followMeters(r, sinceLast)
 	p.keepInHand(r)
 	r.simulate(allocate.AsPlanned)
+	r.findSurplus()
 	p.check.restart(r, changed)
 	p.steer(r, changed)
 	p.steering.noteAims(r)

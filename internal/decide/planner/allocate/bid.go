@@ -85,6 +85,9 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 			}
 		} else {
 			b.claim, b.due = mustRun+u.precedence(k), claim < mustRun && from >= vital
+			if claim == unfitForCut && from >= vital && !rescue {
+				b.unfit, x.auction.anyUnfit = true, true
+			}
 		}
 		if pledged && from > booked-supplyGrain/100 {
 			x.Deferred, s.bids = x.Deferred || b.grade() > x.lastBar(k, u.Orders), s.bids[:len(s.bids)-1]
@@ -145,7 +148,7 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 			claim, wants = max(claim, u.Lack+u.Dip(drain, step.Hours)), wants && (u.On || u.Divisible() || u.Lack+u.Lift > -caughtUp)
 		}
 	case x.inCut(s, u, k):
-		return mustRun, 0, true // it is still recovering from an earlier cut, and unfit for this one
+		return unfitForCut, 0, true
 	default:
 		claim, slope, wants = x.claimAfter(s, u, k)
 	}

@@ -20,7 +20,7 @@ func (x *Section) scoped(k int) bool { return x.Scopes != nil && x.InForce[k] !=
 
 // clearScopes decides step k, so that each scope gives its own aim and no other's. Units that serve no order in force
 // have the room that they would have with no cut. It leaves each site only its bids that have won.
-func (x *Section) clearScopes(k int, firm float32) {
+func (x *Section) clearScopes(k int, firm, unfit float32) {
 	entries, aside := x.openScopes(k)
 	room, given, feederBar := x.Recovery[k]-firm, float32(0), -1
 	for i := range x.Sites {
@@ -72,7 +72,7 @@ func (x *Section) clearScopes(k int, firm float32) {
 	clear(x.auction.demand[:])
 	x.auction.bar = feederBar
 	x.judgeCut(k, x.Feeder.Baseline[k]-x.Ceiling[k]-given)
-	set := bar{from: x.Steps[k].From, grade: feederBar}
+	set := bar{from: x.Steps[k].From, grade: feederBar, unfit: unfit}
 	for i := range x.Scopes {
 		set.scopes = append(set.scopes, scopeBar{x.Scopes[i].All & x.InForce[k], x.Scopes[i].bar})
 	}

@@ -46,8 +46,8 @@ func (x *Section) obey(s *Site, u *Unit, k int) bool {
 	// The transformer and comfort come before a cut, once it is too near for them to mend in time.
 	unbearable := step.Cut == x.Steps[1].Cut && step.Cutting && step.Cut.Start-commitment.Preheat <= x.Origin() &&
 		(!s.repays || x.nearsFloor(u, k) || u.Unfit != resource.Fit || u.Outgrown)
-	// That, or a cancel, can only make the cut smaller, so only protection may cap what its plan leaves free of it.
-	if !anyHas(u.MayCut, step.From) || (u.Following.Holds(k) || u.Protected) && (unbearable || anyHas(u.GivenUp, step.From)) {
+	// That, a cancel or a lower target can only make the cut smaller, so only protection may cap what its plan leaves free of it.
+	if !anyHas(u.MayCut, step.From) || (u.Following.Holds(k) || u.Protected) && (unbearable || step.Surplus || anyHas(u.GivenUp, step.From)) {
 		return true
 	}
 	if u.Ideal.Caps[k] = u.Following.Caps[k]; u.Supply != nil {

@@ -54,6 +54,8 @@ type Step struct {
 	Ask, Promised float32
 	// Anyway is the part of Promised that protection would withhold with no event. A cut is flat on top of it.
 	Anyway float32
+	// Surplus means that a target has been moved, and that the plans in force give far more than it.
+	Surplus bool
 	// sharp means that it begins at the same minute on every transformer.
 	sharp bool
 }

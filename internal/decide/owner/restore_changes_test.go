@@ -1,0 +1,77 @@
+package owner_test
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
+	"northmere.example/rebound/protocol"
+)
+
+// townDraw is what the houses of a town lose.
+const townDraw = 200 * 1360
+
+// restoredInACut has a town whose transformers have room to spare. The first few of every five wait for a silent device after a restore.
+func restoredInACut(t *testing.T, waiting int, length protocol.Minute, ask protocol.Watts) (*rig, shard.Order) {
+	r := newTown(t)
+	order := r.admit(1, 10, length, ask, func(o *shard.Order) { o.CeilingPct = 100 })
+	r.run(15)
+	for street := range 10 {
+		if h := r.homes[20*street]; street%5 < waiting {
+			h.deaf, h.mute = true, true
+		}
+	}
+	r.run(3)
+	r.backUp()()
+	return r, order
+}
+
+func TestAnExtensionAfterARestoreMakesNoNewPeak(t *testing.T) {
+	short.Skip(t)
+	for name, waiting := range map[string]int{"all wait": 5, "most wait": 4, "some wait": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			peak := func(added protocol.Minute) protocol.Watts {
+				r, order := restoredInACut(t, waiting, 50, 600)
+				firstEnd := order.End
+				order.Revision, order.End = 2, order.End+added
+				r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+				r.run(int(firstEnd - r.minute(0)))
+				return r.peakQuarterHour(90)
+			}
+			if extended, plain := peak(40), peak(0); extended > plain*105/100 {
+				t.Errorf("the homes draw %d W, and %d W with no extension", extended, plain)
+			}
+		})
+	}
+}
+
+func TestALowerTargetComesIntoForceAfterARestore(t *testing.T) {
+	short.Skip(t)
+	const target = 40_000
+	for name, waiting := range map[string]int{"all wait": 5, "most wait": 4, "none waits": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, order := restoredInACut(t, waiting, 120, 900)
+			before := townDraw - r.peakQuarterHour(15)
+			order.Revision, order.AskPerHome = 2, target/200
+			order.Target = &shard.Target{Revision: 2, Span: commitment.Span{From: r.minute(shard.Notice), Until: order.End}, Parts: []shard.TargetPart{
+				{Transformer: "t0", Promised: target / 2}, {Transformer: "t1", Promised: target / 2},
+			}}
+			r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+			r.run(15)
+			var after protocol.Watts
+			for range 3 {
+				after += (townDraw - r.peakQuarterHour(15)) / 3
+			}
+			most := protocol.Watts(target * 3 / 2)
+			if waiting == 5 {
+				most = 2 * target // the silent homes go on with their cuts, and are not counted on
+			}
+			if t.Log(before, after); before < 5*target || after < target*8/10 || after > most {
+				t.Errorf("a cut of %d W gives %d W for a target of %d W", before, after, target)
+			}
+		})
+	}
+}
