@@ -40,9 +40,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Inverter heat pumps can be slightly cool, and still held, nine hours after a cut](inverters_stay_cool_and_held.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
 - [Homes that are enrolled after a call keep generous first plans for too long](late_homes_first_plans_trimmed_late.md)
+- [After the servers have been down, a morning peak's cut can sink under its promise](late_in_a_morning_peak_the_cut_sinks.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
-- [After the servers have been down, a morning peak's cut can sink under its promise](late_in_a_morning_peak_the_cut_sinks.md)
 - [A light ask of homes with baseboards strays both ways](light_ask_of_baseboards_strays.md)
 - [A feeder's limit that came during a cut made a higher peak than no limit](limit_in_a_cut_makes_new_peak.md)
 - [Links that were lost after a call made a new peak](links_lost_between_waves.md)
@@ -74,7 +74,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
 - [Sound devices that report only every few minutes are misjudged](sparse_reports_are_misjudged.md)
-- [With whole-degree thermostats, a steered cut is misreported, and can be steered short](steered_cut_of_coarse_inverters_misreported.md)
+- [With whole-degree thermostats, a steered cut is misreported](steered_cut_of_coarse_inverters_misreported.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
 - [With strips in every home, a report is slightly high](strips_report_is_slightly_high.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
@@ -107,12 +107,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Every server came to doubt the time as shards moved](all_servers_doubt_time_as_shards_move.md)
 - [A meter that had the wrong multiplier from the start was never named](always_wrong_meter_never_named.md)
 - [An amended event loses its homes to a later call](amended_event_loses_its_homes.md)
+- [An amended event did not count the homes that it had inherited](amended_event_miscounts_silent_homes.md)
 - [Homes ran in step after an amendment and a cancel](amended_then_cancelled_homes_run_in_step.md)
 - [An amendment beside another event can leave empty rows in its settlement](amendment_beside_an_event_leaves_empty_rows.md)
 - [An amendment cut a transformer that had only visited its feeder](amendment_cuts_visiting_transformer.md)
 - [An amendment drops a feeder that has changed region](amendment_drops_feeder_that_changed_region.md)
 - [An amendment dropped a transformer that had changed feeder](amendment_drops_switched_transformer.md)
 - [An amendment of the ask dropped the minimum](amendment_drops_the_minimum.md)
+- [An amendment forgot a target that had just moved](amendment_forgets_new_target.md)
 - [An amendment forgot a renamed region](amendment_forgets_renamed_region.md)
 - [Homes that an amendment let go got empty rows in its settlement](amendment_gives_rows_to_homes_let_go.md)
 - [An amendment of an event on named transformers was promised nothing](amendment_of_named_transformers_gets_nothing.md)
@@ -182,9 +184,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel in a cut's first minute made a new peak](cancel_at_start_makes_new_peak.md)
 - [A cancel after preheating made a new peak](cancel_before_peak.md)
 - [A cancel in preheating between two other cuts made a new peak](cancel_before_tomorrows_cut_makes_new_peak.md)
+- [A cancel beside another cut leaves homes outstanding, with false alarms](cancel_beside_a_cut_stays_outstanding.md)
 - [A cancel is dated late if all servers restart again and its machine reboots](cancel_dated_late_after_reboot.md)
 - [A cancel was dated late if all servers restarted again](cancel_dated_late_after_second_restart.md)
 - [A cancel before an event's start ended its homes' protection for a day](cancel_ends_protection_for_a_day.md)
+- [A cancel first doubles a running cut](cancel_first_deepens_the_cut.md)
 - [After a cancel, a second event's homes got no protecting turns](cancel_forbids_protecting_turns.md)
 - [A cancel began to hold an overridden home whose thermostat was reset unannounced](cancel_holds_overridden_home_that_forgot.md)
 - [A cancel changed nothing beside a small event for the same hour](cancel_ignored_beside_small_event.md)
@@ -217,6 +221,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A call that its ceiling refused was told that homes would grow too cold](ceiling_refusal_blames_comfort.md)
 - [A call that its ceiling refused was told that the rest was promised](ceiling_refusal_blames_other_events.md)
 - [A Celsius thermostat in a Fahrenheit home was held too low](celsius_thermostat_in_fahrenheit_home.md)
+- [A raise or a confirmed extension took the kW of an extension that was being planned](change_beside_extension_promises_twice.md)
 - [An emergency cut that is changed as it takes over never does](changed_emergency_cut_never_begins_sooner.md)
 - [A new notice had the id of an old one](changed_notice_repeats_an_id.md)
 - [A shard that kept changing owner learned nothing, and misreported its cuts](changing_owners_learn_nothing.md)
@@ -380,6 +385,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A battery's limit that is extended in a cut is dropped](extended_battery_limit_dropped_in_cut.md)
 - [A season that is extended forgets what homes have served](extended_season_resets_homes_limits.md)
 - [An extension made while devices were out of touch listed 0 kW for good, and was cut in full](extension_after_restart_promised_nothing.md)
+- [An extension after a restore restarts every waiting home at once](extension_after_restore_makes_new_peak.md)
+- [A cut that was shortened to before its target got nothing when it was extended](extension_after_unbegun_target_gets_nothing.md)
 - [An extension that a freeze overtook was admitted 0 kW, and was then cut in full](extension_beside_freeze_told_nothing.md)
 - [An extension was booked at a third of the figure that was confirmed](extension_books_less_than_was_confirmed.md)
 - [An extension during another call was admitted nothing, and then cut in full](extension_during_call_told_nothing.md)
@@ -413,6 +420,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [One weather point with a mistyped year kept a forecast from ever being stale](far_weather_point_hides_stale.md)
 - [A ledger read with a mistyped year killed two of three servers](far_year_ledger_kills_majority.md)
 - [A meter feed on a fast clock outvoted two devices with right clocks](fast_meter_silences_right_clocks.md)
+- [The live feed called wrong or old figures good](feed_calls_wrong_figures_good.md)
+- [The live feed dropped a recovering event](feed_drops_event_after_refused_raise.md)
+- [The live feed showed room that no raise could have](feed_shows_room_that_is_not_there.md)
 - [A feeder lost its region with the transformer that named it](feeder_loses_region.md)
 - [A renamed feeder's report lost the cut before the rename](feeder_report_lost_in_rename.md)
 - [A few homes can be admitted slightly more than they have](few_homes_admitted_more_than_they_have.md)
@@ -615,6 +625,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Homes whose devices understate their draw recovered a little late](low_watts_recovers_a_little_late.md)
 - [A lower rating of booked feeders warned of nothing](lower_rating_warns_of_nothing.md)
 - [A shortfall from a lowered limit blames the forecast](lowered_limit_blames_the_forecast.md)
+- [A lower target does nothing after a restore](lowered_target_ignored_after_restore.md)
+- [A lower target moved kW to a feeder that had none](lowered_target_takes_other_events_kw.md)
 - [What shared homes make up for one event is reported for another](make_up_is_reported_for_the_other_event.md)
 - [Outlooks that are asked for side by side never finish](many_outlooks_never_finish.md)
 - [A home that was excluded in an outage waited for the next look](medical_exclusion_in_outage_waits.md)
@@ -738,6 +750,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [OpenADR refused a limit of a week](openadr_limit_of_a_week_is_refused.md)
 - [An OpenADR update with a longer duration than the one shown shortened the event](openadr_longer_duration_shortens.md)
 - [OpenADR lost an event that was confirmed after a restore](openadr_loses_confirmed_event.md)
+- [OpenADR refused a lower level](openadr_lower_level_is_refused.md)
 - [Moving a shaped OpenADR event back is confirmed and ignored](openadr_move_back_ignored.md)
 - [Moving an amended level gave it a minimum](openadr_move_turns_level_into_setpoint.md)
 - [An OpenADR event that was read and moved got another length](openadr_moved_as_read_gets_another_length.md)
@@ -760,6 +773,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The body of an open event got 400](openadr_repeat_of_open_event_refused.md)
 - [A copy of a create undid an update](openadr_repeated_create_undoes_update.md)
 - [A copy of an updated OpenADR limit made a second order](openadr_repeated_limit_makes_second.md)
+- [OpenADR refused a shortening just after a new level](openadr_second_update_is_refused.md)
 - [A setpoint got 201 with 86% admitted](openadr_setpoint_rounded_down.md)
 - [A setpoint at short notice was accepted for minutes that had no promise](openadr_setpoint_too_soon.md)
 - [OpenADR showed a level that was not cut](openadr_shows_level_that_is_not_cut.md)
@@ -841,6 +855,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Preheating began five hours before a cut](preheating_lasts_five_hours.md)
 - [A preset at the held setpoint is overruled for good](preset_at_held_setpoint_is_undone_for_good.md)
 - [A preset that returns in two steps keeps the hub's setback](preset_in_two_steps_keeps_hubs_setback.md)
+- [A preview could come before the booking of a cancel](preview_counts_cancelled_event.md)
 - [Just after another call or a cancel, a preview showed far less than the call then got](preview_differs_from_call.md)
 - [After a rename a preview did not name the event that cut it down](preview_misses_event_after_rename.md)
 - [The printed flags did not rebuild the request](printed_repeat_is_refused.md)
@@ -865,6 +880,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A session that is stopped while its charger is cut off is begun again](queued_stop_is_restarted.md)
 - [A crash just after an order undoes an override](quick_override_is_undone.md)
 - [A stray comma moved a medical flag into the notes](ragged_row_loses_medical_flag.md)
+- [A kept figure held raises down](raise_capped_by_kept_figure.md)
+- [A raise could be admitted while the time was in doubt](raise_on_unwitnessed_time.md)
+- [A raise was promised on homes that tomorrow's event had used up](raise_promises_homes_of_later_event.md)
+- [A raise was promised on homes that had overridden](raise_promises_overridden_homes.md)
 - [An ask of 80 kW cut 350](raised_ask_cuts_four_times_over.md)
 - [An ask of 160 kW cut 303 once another event was cancelled](raised_ask_outlasts_cancelled_event.md)
 - [An operator's raised limit outlasted a smaller nameplate](raised_limit_outlasts_smaller_nameplate.md)
@@ -957,6 +976,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A new owner took repeated reports for a power cut](repeated_report_taken_for_power_cut.md)
 - [The repeat of a reset handed out a later password](repeated_reset_gives_next_password.md)
 - [Repeating a series with its printed flags called each peak twice](repeated_series_calls_peaks_twice.md)
+- [A repeated target or release got another answer](repeats_give_other_answers.md)
 - [A replaced thermostat was paid twice](replaced_device_paid_twice.md)
 - [The version of a replaced emergency cut passed for its successor's](replaced_emergency_cuts_version_passes.md)
 - [After devices were replaced, a repeat of their neighbours' history dropped them from the sum](replacement_lets_repeat_erase_others.md)
@@ -1056,6 +1076,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The pickup after a second power cut was forecast far too high](second_cut_pickup_counted_twice.md)
 - [The ceiling of a day's second cut fell while its homes recovered](second_cuts_ceiling_falls.md)
 - [The report of a day's second event was off after a night setback](second_event_report_misses_echo.md)
+- [A second extension took away the first one's confirmed figure](second_extension_lowers_confirmed_figure.md)
 - [A server from an earlier forcing stopped the majority of a later one](second_forced_gate_stops_majority.md)
 - [A second slip in a season raised no alarm](second_narrowing_raises_no_alarm.md)
 - [Of two who add one programme, the second replaces the first's terms](second_new_programme_replaces_first.md)
@@ -1159,6 +1180,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A hub that stalls loses the limit of a Fronius battery's owner](stalled_fronius_loses_owners_limit.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
 - [Clocks that were all ahead for seven days made retention erase recent events](standing_gap_erases_record.md)
+- [An offer that stood named events which had been replaced](standing_offer_names_old_events.md)
 - [A statement could be issued for a period that was not over](statement_issued_by_unproven_time.md)
 - [A statement with its own request id was issued with no question](statement_issued_without_asking.md)
 - [A statement left out an event that retention had erased](statement_leaves_out_erased_event.md)
@@ -1194,10 +1216,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A transformer that was switched to another feeder kept its turns](switched_transformer_ignores_protect_end.md)
 - [Taking over from pickups committed more than a transformer's limit](take_over_commits_past_limit.md)
 - [A take-over was lost with the next plan](take_over_lost_with_next_plan.md)
+- [A new owner ended the holdout for any raise](takeover_at_a_raise_ends_holdout.md)
 - [A shard waited for its takeover under its lock](takeover_waits_under_lock.md)
 - [An owner panics when a water heater leaves a transformer that changed feeder](tank_leaves_and_owner_panics.md)
 - [A tank's own restart is recorded as an override](tanks_own_restart_is_an_override.md)
 - [A car that slowed as it filled hid its next charge](tapering_car_hides_next_charge.md)
+- [A target wiped out an extension that was being answered](target_wipes_unanswered_extension.md)
 - [The test of what an ask gets raced a wave of overrides](test_of_asks_raced_overrides.md)
 - [The test of retries failed whenever its drain moved the control group's leader](test_of_retries_forbade_a_new_leader.md)
 - [Thermostats that restart by their setpoint are overpaid after a flicker](thermostats_that_restart_by_setpoint_overpaid.md)
@@ -1235,6 +1259,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Of two extensions at once, the first was told what the second was promised](two_extensions_promise_twice.md)
 - [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
 - [Hours after two peaks, a feeder passes its no-event peak](two_peaks_echo_in_the_night.md)
+- [Two raises were promised the same kW](two_raises_promise_the_same_kw.md)
 - [One or two devices with the right time stopped the cluster](two_right_witnesses_stop_cluster.md)
 - [Two servers of three could go 15 s with no leader after a hand-over failed](two_survivors_split_votes.md)
 - [A charger that ignores a TriggerMessage is never reached](unanswered_trigger_loses_charger.md)
