@@ -86,9 +86,10 @@ type SeasonEvent struct {
 
 	ContinuedAs protocol.EventID `json:"continued_as,omitempty" doc:"The event that confirming or amending it made."`
 
-	AskedKW     float64 `json:"asked_kw"`
-	PromisedKW  float64 `json:"promised_kw" doc:"The mean of what was admitted, over the cut as it now stands."`
-	PromisedKWh float64 `json:"promised_kwh"`
+	AskedKW         float64 `json:"asked_kw"`
+	PromisedKW      float64 `json:"promised_kw" doc:"The mean of what was admitted, over the cut as it now stands."`
+	PromisedKWh     float64 `json:"promised_kwh"`
+	LeastPromisedKW float64 `json:"least_promised_kw" doc:"In its lowest step, which is what firm_kw is to be set beside."`
 
 	Measured     bool    `json:"measured" doc:"Whether the four figures below are known."`
 	DeliveredKW  float64 `json:"delivered_kw" doc:"The mean over the cut so far."`

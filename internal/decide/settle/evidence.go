@@ -53,8 +53,8 @@ func (r *row) watchFigures(a *account, sample *forecast.Sample, plan *protocol.P
 			r.capped++
 		}
 	}
-	// What a hold withholds is worked out from a model of the house, since its thermostat knows no watts.
-	r.estimated = r.estimated || plan != nil && plan.Hold.At(now-1) != 0 && a.cuts(now-1)
+	// What a hold withholds is worked out from a model of the house, since its thermostat knows no watts. No owner need have watched it.
+	r.estimated = r.estimated || r.served && sample.Abilities.Has(protocol.Timed) || plan != nil && plan.Hold.At(now-1) != 0 && a.cuts(now-1)
 	if t := sample.Thaw; t != nil && t.Until > r.frozen.until {
 		if inCut := float32(inMinutes(min(t.Until, a.End.Start()).Sub(max(t.From, a.Start.Start())))); inCut > 0 {
 			whole, drawn, f := float32(inMinutes(t.Until.Sub(t.From))), 60*sample.Scale*float32(t.Drawn), r.frozen

@@ -176,3 +176,13 @@ func TestAHoldoutsRowsAreHeldWithTheirStratumsAndPaidWithThem(t *testing.T) {
 		}
 	}
 }
+
+func TestATimedHoldThatNoOwnerWatchedRestsOnAnEstimate(t *testing.T) {
+	h := newHomes()
+	h.samples[0].Abilities = protocol.Timed
+	h.runUntil(start - 2)
+	h.now = end + 5
+	if h.runUntil(end + 10); h.settlements()[0].RestsOn != schema.RestsOnEstimate || h.settlements()[1].RestsOn != schema.RestsOnDevice {
+		t.Errorf("the rows are %+v", h.settlements())
+	}
+}

@@ -22,8 +22,8 @@ func (b *Backend) Evidence(ctx context.Context, id protocol.EventID, yield func(
 	if b.Now().Before(event.End) {
 		return schema.Errorf(schema.Conflict, "event %d has no evidence until its cut has ended", id)
 	}
-	if b.holdoutSecret(id) {
-		return schema.Errorf(schema.Conflict, "the homes that event %d left out stay secret until the later cuts that may leave them out too have ended", id)
+	if err := b.checkNoSecret(id); err != nil {
+		return err
 	}
 	report, sums, err := b.modelled(ctx, id, schema.ReductionQuery{})
 	if err != nil {

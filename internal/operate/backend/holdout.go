@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
@@ -21,6 +22,16 @@ func (b *Backend) HoldingOut(ctx context.Context) ([]protocol.EventID, error) {
 func (b *Backend) holdoutSecret(id protocol.EventID) (secret bool) {
 	b.Host.PeekControl(func(s *control.State) { secret = s.HoldoutSecret(id, b.Host.Clock.Now()) })
 	return secret
+}
+
+// checkNoSecret names the last cut that keeps an event's holdout secret, if any does.
+func (b *Backend) checkNoSecret(id protocol.EventID) error {
+	now := b.Host.Clock.Now()
+	last, _ := peek(b, surely(func(s *control.State) schema.Event { return s.KeepsSecret(id, now) }))
+	if last.ID == 0 {
+		return nil
+	}
+	return b.inLocalTime(schema.Errorf(schema.Conflict, "event %d may leave out the same homes as event %d, so they stay secret until its cut ends at %s", last.ID, id, last.End.Format(time.RFC3339)))
 }
 
 // GiveBackHoldouts lets events use the homes of a holdout that has turned out too small to measure by. Each partition draws by its own room,

@@ -86,7 +86,10 @@ func promisesOf(e *control.Entry) schema.SeasonEvent {
 		Event: e.ID, Name: e.Call.Name, Start: e.Start.Start().Time(), End: e.End, Decision: e.Decision, Cancelled: e.Cancelled,
 		Homes: e.Homes, AskedKW: e.AskedKW, ContinuedAs: e.ContinuedAs, Final: e.Final(), Statement: e.Statement,
 	}
-	for _, p := range e.Promises {
+	for i, p := range e.Promises {
+		if i == 0 || p.AdmittedKW < row.LeastPromisedKW {
+			row.LeastPromisedKW = p.AdmittedKW
+		}
 		row.PromisedKWh += p.AdmittedKW * p.Until.Sub(p.From).Hours()
 	}
 	if row.End.After(row.Start) {

@@ -167,11 +167,11 @@ func reportSeason(s *session, args []string) error {
 			p.line("That leaves out %s, not yet final.", schema.Count(r.Pending, "event"))
 		}
 		p.gap()
-		p.heading("EVENT", "NAME", "START", "LENGTH", "PROMISED", "DELIVERED", "WORST 15 MIN", "OVERRIDES", "SETTLED KWH", "PAID KWH", "AMOUNT", "STATE")
+		p.heading("EVENT", "NAME", "START", "LENGTH", "PROMISED", "DELIVERED", "LEAST PROMISED", "WORST 15 MIN", "OVERRIDES", "SETTLED KWH", "PAID KWH", "AMOUNT", "STATE")
 		for _, e := range r.Events {
-			measured, earned := []any{"-", "-"}, []any{"-", "-", "-", "-"}
+			measured, earned := []any{"-", power(e.LeastPromisedKW), "-"}, []any{"-", "-", "-", "-"}
 			if e.Measured {
-				measured = []any{power(e.DeliveredKW), power(e.FirmKW)}
+				measured = []any{power(e.DeliveredKW), power(e.LeastPromisedKW), power(e.FirmKW)}
 			}
 			if e.Final {
 				earned = []any{e.Overrides, e.SettledKWh, e.PaidKWh, e.Amount}

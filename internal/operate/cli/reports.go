@@ -17,14 +17,18 @@ func newReductionCommand() *cobra.Command {
 	command := onEvent(&cobra.Command{Use: "reduction EVENT", Short: "Report what an event has delivered"},
 		func(s *session, id protocol.EventID, _ []string) error {
 			reduction, err := s.Reduction(s.ctx, id, query)
-			return s.show(reduction, err, func(p page) { s.writeReduction(p, reduction) })
+			var status schema.EventStatus
+			if err == nil && query == (schema.ReductionQuery{}) { // a promise is for the whole event
+				status, _ = s.EventStatus(s.ctx, id) // the report is of use without it
+			}
+			return s.show(reduction, err, func(p page) { s.writeReduction(p, reduction, &status.Event) })
 		})
 	command.Flags().StringVar(&query.Feeder, "feeder", "", "only this feeder, by transformer")
 	command.Flags().StringVar(&query.Transformer, "transformer", "", "only this transformer")
 	return command
 }
 
-func (s *session) writeReduction(p page, r schema.Reduction) {
+func (s *session) writeReduction(p page, r schema.Reduction, event *schema.Event) {
 	if len(r.Points) == 0 {
 		p.line("Nothing is measured. The first figures come a minute or two into a cut.")
 		return
@@ -38,10 +42,16 @@ func (s *session) writeReduction(p page, r schema.Reduction) {
 	p.row("Data from", s.age(r.AsOf))
 	p.lagging(r.MissingShards)
 	p.gap()
-	p.heading("FROM", "BASELINE", "ACTUAL", "REDUCTION", "±", "UNCONFIRMED", "OTHER EVENTS")
+	p.heading("FROM", "BASELINE", "ACTUAL", "REDUCTION", "±", "UNCONFIRMED", "OTHER EVENTS", "PROMISED")
 	for _, point := range r.Points {
+		promised := "-"
+		for _, step := range event.Promises {
+			if !point.At.Before(step.From) && point.At.Before(step.Until) {
+				promised = power(step.AdmittedKW)
+			}
+		}
 		p.row(s.local(point.At), power(point.BaselineKW), power(point.ActualKW), power(point.ReductionKW), power(point.ErrorKW),
-			power(point.UnconfirmedKW), power(point.OtherEventsKW))
+			power(point.UnconfirmedKW), power(point.OtherEventsKW), promised)
 	}
 	if len(r.Parts) > 0 {
 		p.gap()

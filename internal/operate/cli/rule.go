@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -13,12 +14,16 @@ import (
 
 func newRuleCommand() *cobra.Command {
 	var request schema.RulingRequest
-	command := confirming(changingEvent(&cobra.Command{
+	var command *cobra.Command
+	command = confirming(changingEvent(&cobra.Command{
 		Use: "rule EVENT ANSWER", Short: "Answer the doubt for which settlement rows are held: made, cancelled, two_meters, one_meter, electric or gas",
 	}, func(s *session, id protocol.EventID, args []string) error {
 		request.Answer = schema.Answer(args[0])
 		if _, known := request.Answer.Question(); !known {
 			return fmt.Errorf("%q is not an answer; give made, cancelled, two_meters, one_meter, electric or gas", args[0])
+		}
+		if command.Flags().Changed("kwh") && request.KWh == 0 {
+			return errors.New("if the held rows gave nothing, answer cancelled; to pay the estimate, leave out --kwh")
 		}
 		err := s.confirm(func(w io.Writer) error {
 			foreseen, err := s.WithRequestID(client.NewRequestID()).Rule(s.ctx, id, request, true)

@@ -75,6 +75,10 @@ func TestAMistakeIsNamedAndCanBePutRight(t *testing.T) {
 		b.await("dialog:not(:has(.at-risk)) .confirm:enabled", "Save")
 		b.fillIn("max_hours", "1")
 		b.await("dialog .at-risk li", "Event 2: ")
+		b.fillIn("max_hours", "0")
+		b.await("dialog", "leave it blank for none")
+		b.fillIn("max_hours", "", "first", "2027-03-01", "last", "2027-03-02")
+		b.await("dialog .dropped li", "Event 2")
 	})
 }
 

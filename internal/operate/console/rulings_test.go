@@ -33,6 +33,8 @@ timeline:
 	b.await(".held-rows", "41.0 kWh more, in 20 rows, are held out of statements")
 	b.click(".held-rows button", "Rule")
 	b.fill("dialog select[name=answer]", "made")
+	b.fill("dialog input[name=kwh]", "0")
+	b.await("dialog", "the answer is “cancelled”")
 	b.fill("dialog input[name=kwh]", "30")
 	b.await("dialog .consequences", "pays 30.0 of the 41.0 kWh held in 20 rows, as the operator says")
 	b.click("dialog button.confirm", "Rule")

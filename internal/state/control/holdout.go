@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
@@ -41,33 +43,56 @@ func (s *State) MayHaveHoldout(id protocol.EventID) bool {
 
 // HoldoutSecret reports whether nobody may yet be told which homes an event has left out. Whoever knew them could make it seem to give more.
 func (s *State) HoldoutSecret(id protocol.EventID, now protocol.Instant) bool {
-	return slices.Contains(s.HoldingOut(now), id)
+	return s.secrets(now)[id] != nil
 }
 
-// HoldingOut returns the events whose holdouts are secret, in order. One is until its cut has ended, and that of every event
-// which may keep the same homes out. A holdout passes from each event to the next, so a chain of them is secret until its last has ended.
-func (s *State) HoldingOut(now protocol.Instant) (ids []protocol.EventID) {
-	var secret, past []*event
+// KeepsSecret returns the event until whose end another's holdout is secret, or the zero value.
+func (s *State) KeepsSecret(id protocol.EventID, now protocol.Instant) schema.Event {
+	if last := s.secrets(now)[id]; last != nil {
+		return s.describe(last, now)
+	}
+	return schema.Event{}
+}
+
+// HoldingOut returns the events whose holdouts are secret, in order.
+func (s *State) HoldingOut(now protocol.Instant) []protocol.EventID {
+	return slices.Sorted(maps.Keys(s.secrets(now)))
+}
+
+// secrets maps each event whose holdout is secret to the last that may keep the same homes out, which can be itself.
+// A holdout passes from each event to the next, so a chain of them is secret until its last has ended.
+func (s *State) secrets(now protocol.Instant) map[protocol.EventID]*event {
+	secrets := map[protocol.EventID]*event{}
+	var coming []*event
 	for _, e := range s.events {
 		if _, holds := e.holdsOutUntil(now); holds {
-			secret = append(secret, e)
-		} else if e.order.Seed != 0 && e.decision != schema.Refused {
-			past = append(past, e)
+			coming = append(coming, e)
 		}
 	}
-	for i := 0; i < len(secret); i++ {
-		later := secret[i]
-		ids = append(ids, later.order.Event)
-		past = slices.DeleteFunc(past, func(e *event) bool {
-			shares := e.mayShareHoldout(later, now)
-			if shares {
-				secret = append(secret, e)
+	slices.SortStableFunc(coming, func(a, b *event) int { return cmp.Compare(b.latest().end, a.latest().end) })
+	for _, last := range coming {
+		for chain := []*event{last}; len(chain) > 0; chain = chain[1:] {
+			if secrets[chain[0].order.Event] != nil {
+				continue
 			}
-			return shares
-		})
+			secrets[chain[0].order.Event] = last
+			for _, e := range s.events {
+				if e.order.Seed != 0 && e.decision != schema.Refused && e.mayShareHoldout(chain[0], now) && !s.shareNoFeeder(e, chain[0]) {
+					chain = append(chain, e)
+				}
+			}
+		}
 	}
-	slices.Sort(ids)
-	return ids
+	return secrets
+}
+
+// shareNoFeeder reports whether two events surely do not. A feeder that is gone may be one of the other's under a new name.
+func (s *State) shareNoFeeder(a, b *event) bool {
+	if len(a.order.Transformers)+len(b.order.Transformers) > 0 || slices.ContainsFunc(a.feeders(), func(f string) bool { return slices.Contains(b.feeders(), f) }) {
+		return false
+	}
+	_, err := s.Directory.Resolve(slices.Concat(a.feeders(), b.feeders()))
+	return err == nil && len(a.order.Feeders) > 0 && len(b.order.Feeders) > 0
 }
 
 func (e *event) mayShareHoldout(other *event, now protocol.Instant) bool {

@@ -89,3 +89,21 @@ func TestAHoldoutIsSecretWhileAChainOfCallsMayKeepIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoldoutIsNoSecretForTheSakeOfOtherFeeders(t *testing.T) {
+	s, fleet := largeTown(t, wire.CurrentFormat, 1), town(2, 120)
+	changes := []control.Change{&control.Import{Rows: fleet.Rows()}}
+	for i, feeder := range []string{fleet.Transformers[0].Feeder, fleet.Transformers[239].Feeder} {
+		call := smallCall(feeder, feeder)
+		call.Start = call.Start.Add(time.Duration(i) * 7 * time.Hour)
+		changes = append(changes, &control.Call{Call: call}, &control.Decide{Event: protocol.EventID(i + 1), Answer: &control.Answer{Decision: schema.Admitted, Firm: 1000}})
+	}
+	for _, change := range changes {
+		if _, err := s.Apply(&control.Command{At: evening, By: "ann", Change: change}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := s.HoldingOut((evening.Minute() + 100).Start()); !s.MayHaveHoldout(1) || !slices.Equal(got, []protocol.EventID{2}) {
+		t.Errorf("after the first cut, the holdouts of %v are secret", got)
+	}
+}

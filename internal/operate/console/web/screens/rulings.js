@@ -32,6 +32,7 @@ function rule(event, held) {
     ],
     async prepare({ answer, homes = '', kwh = '' }) {
       if (!answer) return { consequences: h('p', {}, 'Choose an answer.'), verb: 'Rule', act: false };
+      if (kwh !== '' && Number(kwh) === 0 && answer === held.pays) throw new Error(`if they gave nothing, the answer is “${words(held.drops)}”`);
       const request = /** @type {API.RulingRequest} */ ({ answer, kwh: Number(kwh), homes: homes.split(',').map(id => id.trim()).filter(Boolean) });
       const foreseen = await api.rule(event, request, true);
       return {

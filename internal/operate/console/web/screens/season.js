@@ -130,6 +130,7 @@ function eventTable(events, currency) {
     '#Length': each => length(Math.max(0, Date.parse(each.end) - Date.parse(each.start)) / minuteMs),
     '#Promised': each => power(each.promised_kw),
     '#Delivered': each => (each.measured ? power(each.delivered_kw) : '–'),
+    '#Least promised': each => power(each.least_promised_kw),
     '#Worst 15 min': each => (each.measured ? power(each.firm_kw) : '–'),
     '#Overrides in the cut': each => (each.final ? number(each.overrides) : '–'),
     '#Paid for': each => (each.final ? kwh(each.paid_kwh) : '–'),

@@ -38,6 +38,16 @@ async function eventsAtRisk(terms, old) {
     h('ul', {}, events.reverse().map(event => h('li', {}, `${eventName(event)}: ${admittedRange(event)} from ${moment(event.call.start)}`))));
 }
 
+/** Names the unpaid events that new dates would leave in no season. @param {API.Programme} terms @param {API.Programme} [old] */
+async function eventsDropped(terms, old) {
+  /** @param {API.Programme | undefined} programme @param {API.Event} event */
+  const has = (programme, { call }) => programme && Date.parse(programme.from) <= Date.parse(call.start) && Date.parse(call.start) < Date.parse(programme.until);
+  const events = (await api.events()).filter(event => event.decision !== 'refused' && Date.parse(event.end) > Date.parse(event.call.start) && has(old, event) && !has(terms, event));
+  return events.length > 0 && h('div.dropped', {},
+    h('p.problem', {}, 'These events would be outside the season, and their homes would be paid nothing:'),
+    h('ul', {}, events.reverse().map(event => h('li', {}, `${eventName(event)}, from ${moment(event.call.start)}`))));
+}
+
 const longestSeasonMs = 367 * 24 * 3_600_000;
 
 /** @param {API.Programme} programme as a colleague has left it */
@@ -64,6 +74,7 @@ export function editProgramme(old) {
       const name = old?.name ?? values.name.trim();
       if (!name || !values.first || !values.last || !values.rate || !values.currency) return { consequences: h('p.muted', {}, 'It needs a name, its days, a rate and a currency.'), verb: 'Save', act: false };
       if (values.last < values.first) throw new Error('the last day is before the first');
+      if (Object.keys(mostOf).some(limit => values[limit] !== '' && Number(values[limit]) === 0)) throw new Error('a limit must be above 0; leave it blank for none');
       const programmes = await api.programmes();
       const present = programmes.find(each => each.name === name);
       if (!old && present) throw new Error('a programme already has that name');
@@ -80,7 +91,7 @@ export function editProgramme(old) {
       if (Date.parse(terms.until) - Date.parse(terms.from) > longestSeasonMs) throw new Error('a season lasts at most a year');
       return {
         consequences: [present && present.version !== old?.version && changedMeanwhile(present), h('p', {}, `Every event from ${wholeDate(terms.from)} to ${lastDay(terms.until)} that is in no issued statement pays ${terms.rate_per_kwh} ${terms.currency} a kWh. `,
-          `A home’s limits: ${limitsOf(terms)}. Homes keep the plans that they have.`), await eventsAtRisk(terms, present)],
+          `A home’s limits: ${limitsOf(terms)}. Homes keep the plans that they have.`), await eventsAtRisk(terms, present), await eventsDropped(terms, present)],
         verb: 'Save',
         act: () => api.setProgramme(name, terms, { requestID, version: present?.version }).then(() => { location.hash = api.path`/season?programme=${name}`; }),
       };
