@@ -23,9 +23,10 @@ const (
 	spareRegion  = "spare"  // has none until the faults are over
 	busyRegion   = "busy"
 
-	timedRegion    = "timed"    // is busy too, and most of its thermostats are behind bridges
-	followedRegion = "followed" // has one event, whose target keeps moving
-	sampledRegion  = "sampled"  // has one event, with a holdout
+	timedRegion     = "timed"     // is busy too, and most of its thermostats are behind bridges
+	followedRegion  = "followed"  // has one event, whose target keeps moving
+	contestedRegion = "contested" // has two events that compete, once the faults are over
+	sampledRegion   = "sampled"   // has one event, with a holdout
 )
 
 var regions = []string{steadyRegion, spareRegion, busyRegion, busyRegion, busyRegion, busyRegion}
@@ -107,6 +108,7 @@ func (r *run) layOut() {
 	}
 	r.layOutRegion(timedRegion, timedFeeders, []audit.Kind{audit.Ecobee, audit.OpenADR, audit.Ecobee, audit.OpenADR, audit.Heater})
 	r.layOutRegion(followedRegion, followedFeeders, []audit.Kind{audit.Heater})
+	r.layOutRegion(contestedRegion, 1, []audit.Kind{audit.Heater})
 	r.layOutRegion(sampledRegion, sampledFeeders, []audit.Kind{audit.Heater})
 }
 
@@ -124,7 +126,7 @@ func (r *run) layOutRegion(region string, feeders int, kinds []audit.Kind) {
 		for j := range homesPerTransformer {
 			id, kind := fmt.Sprintf("%s-h%d", t.ID, j), kinds[(i+j)%len(kinds)]
 			home := &audit.Home{ID: id, Medical: random.Float64() < 0.02, Devices: []*audit.Device{{ID: id + "-heat", Kind: kind}}}
-			if random.Float64() < 0.15 && kind == audit.Heater {
+			if random.Float64() < 0.15 && kind == audit.Heater && region != contestedRegion {
 				home.Devices = append(home.Devices, &audit.Device{ID: id + "-battery", Kind: audit.Battery})
 			}
 			t.Homes = append(t.Homes, home)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"northmere.example/rebound/acceptance/audit"
@@ -148,13 +149,30 @@ func (s *specialists) follow(ctx context.Context, until time.Time) {
 	}
 }
 
-// close moves the followed event's target once more, now that nothing fails, and then ends its cut. It also calls on timed holds once more.
+// close moves the followed event's target once more, now that nothing fails, and then ends its cut. It also calls on timed holds once more, and has two events compete.
 func (s *specialists) close(ctx context.Context) {
 	o, r := s.follower, s.follower.run
 	from := r.clock.now()
 	o.retarget(ctx, s.followed, lastAsk, 0)
 	s.holder.call(ctx, 20, schema.Call{Scope: schema.Scope{r.prefix + timedRegion}, DurationMin: 30, AskKWPerHome: 1})
+	o.contest(ctx)
 	r.await(ctx, from.Add(19*time.Minute))
 	o.change(ctx, s.followed, schema.VerbCancel, 0)
 	r.await(ctx, from.Add(23*time.Minute))
+}
+
+// contest has one event give up nearly all of a region and take it back, after a second has been shown that room. The second then asks for it too.
+func (o *operator) contest(ctx context.Context) {
+	const all, little = 3, 0.05 // kW a home
+	call := schema.Call{Scope: schema.Scope{o.run.prefix + contestedRegion}, DurationMin: 40, AskKWPerHome: all}
+	first := o.call(ctx, 3, call)
+	o.run.await(ctx, first.Call.Start.Add(-time.Minute))
+	o.retarget(ctx, first.ID, little, 0)
+	call.DurationMin, call.AskKWPerHome = 30, little
+	second := o.call(ctx, 3, call)
+	o.run.await(ctx, second.Call.Start.Add(2*time.Minute))
+	_, _ = pick(o.random, o.servers).Change(ctx, second.ID, schema.ChangeRequest{DryRun: true, Retarget: &schema.Retarget{AskKWPerHome: all}}) // it only looks
+	o.retarget(ctx, first.ID, math.Floor(100*first.AdmittedKWPerHome)/100, 0)
+	o.retarget(ctx, second.ID, all, 0)
+	o.run.note(func(h *audit.History) { h.Contested = []protocol.EventID{first.ID, second.ID} })
 }

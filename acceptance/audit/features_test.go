@@ -54,6 +54,41 @@ func TestANewTargetStandsAsItWasAnswered(t *testing.T) {
 	})
 }
 
+func TestOnlyAnAnswerThatSaysSoLeavesSomeMinutesLess(t *testing.T) {
+	// The call had a shape, and its last ten minutes keep 1 kW.
+	uneven := func() sample {
+		s := retargeted()
+		s.event.Call.Shape = []schema.AskStep{{ForMin: 40}, {ForMin: 10}}
+		s.event.Promises = []schema.Promise{s.event.Promises[0], {From: at(23), Until: at(50), AdmittedKW: 2}, {From: at(50), Until: at(60), AdmittedKW: 1}}
+		s.last().Attempts[0].Event.Promises, s.target().Reason = slices.Clone(s.event.Promises), "Some later minutes have only 1 kW."
+		return s
+	}
+	judge := func(s sample) []Finding { return findingsOf(func(v *Verdict) { v.checkTarget(s.last(), *s.event) }) }
+	tryAll(t, uneven, judge, []doctoring[sample]{
+		{"scaled down for them", "", "", func(s sample) {
+			s.target().Decision, s.last().Attempts[0].Event.Changes[0].Target.Decision = schema.ScaledDown, schema.ScaledDown
+		}},
+		{"unsaid", Targets, "promises 1 kW", func(s sample) { s.target().Reason = "" }},
+		{"where all had one figure", Targets, "promises 1 kW", func(s sample) { s.event.Call.Shape = nil }},
+		{"less than was answered", Targets, "promises 0.5 kW", func(s sample) { s.event.Promises[2].AdmittedKW = 0.5 }},
+		{"more than the target", Targets, "promises 3 kW", func(s sample) { s.event.Promises[2].AdmittedKW = 3 }},
+	})
+}
+
+func TestCompetingEventsMustFitInWhatHomesDraw(t *testing.T) {
+	contested := func() *History {
+		h := followed()
+		h.Events = append(h.Events, h.Events[0])
+		h.Events[1].ID, h.Events[1].Promises = 2, []schema.Promise{{From: at(30), Until: at(40), AdmittedKW: 547}}
+		h.Ended, h.Contested = at(60), []protocol.EventID{1, 2}
+		return h
+	}
+	tryAll(t, contested, func(h *History) []Finding { return findingsOf(func(v *Verdict) { v.checkContested(h) }) }, []doctoring[*History]{
+		{"too much together", Targets, "551 kW together", func(h *History) { h.Events[1].Promises[0].AdmittedKW = 549 }},
+		{"one that is lost", Targets, "only 1", func(h *History) { h.Events = h.Events[:1] }},
+	})
+}
+
 // followed has 400 homes, which would draw 500 kW, give a target of 300 from the calm on.
 func followed() *History {
 	h := &History{Calm: at(20), Transformers: []*Transformer{{Feeder: "f"}}, Events: []schema.Event{*retargeted().event}}

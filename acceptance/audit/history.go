@@ -47,6 +47,8 @@ type History struct {
 	Steady, Last protocol.EventID
 	// Followed had its target moved throughout a plain run.
 	Followed protocol.EventID
+	// Contested were each raised as far as they would go, on the same homes, after Calm.
+	Contested []protocol.EventID
 
 	// The cluster's final account.
 	Events  []schema.Event
@@ -361,6 +363,9 @@ func Judge(h *History) *Verdict {
 		v.checkFollowed(h, events[h.Followed])
 		v.checkRolls(h, records, events)
 		v.checkNotices(h, events)
+	}
+	if h.Contested != nil {
+		v.checkContested(h)
 	}
 	planned := h.drawsUnderPlans(records)
 	for _, transformer := range h.Transformers {

@@ -25,15 +25,23 @@ func (v *Verdict) checkTarget(x *Exchange, event schema.Event) {
 		return
 	}
 	change, target, homes := event.Changes[i], *event.Changes[i].Target, float64(event.Homes)
+	answered := event
 	for _, answer := range x.Acknowledged() {
+		answered = answer.Event
 		told := answer.Event.Changes
 		same := len(told) > i && told[i].Target != nil && told[i].Target.From.Equal(target.From) && told[i].Target.Decision == target.Decision && told[i].Target.AdmittedKW == target.AdmittedKW
 		v.expect(same, Targets, "%s was given another answer than the %+v that event %d now has", x.RequestID, target, event.ID)
 	}
 	asked := x.Call.AskKWPerHome * homes
-	v.expect(math.Abs(target.AskedKW-asked) <= roundingKW*homes && decided(target.Decision, target.AdmittedKW, asked, x.Call.MinKWPerHome*homes, homes), Targets,
+	former, flat := promiseBefore(event, i)
+	// Where the promise was not one figure, some minutes may keep a lower one. The answer must say so, and a raise is judged by those.
+	uneven, judgedKW := !flat && target.Reason != "", target.AdmittedKW
+	for m := minuteOf(target.From); uneven && target.Decision == schema.ScaledDown && m < minuteOf(change.End); m++ {
+		judgedKW = min(judgedKW, max(promiseAt(answered, m), roundingKW))
+	}
+	v.expect(math.Abs(target.AskedKW-asked) <= roundingKW*homes && decided(target.Decision, judgedKW, asked, x.Call.MinKWPerHome*homes, homes), Targets,
 		"%s asked event %d for %g kW with a minimum of %g, and got %+v", x.RequestID, event.ID, asked, x.Call.MinKWPerHome*homes, target)
-	if former, known := promiseBefore(event, i); known {
+	if flat {
 		v.expect(asked > former || target.Decision == schema.Admitted, Targets, "%s lowered event %d from %g kW, and got %+v", x.RequestID, event.ID, former, target)
 	}
 	if target.Decision == schema.Refused {
@@ -42,7 +50,11 @@ func (v *Verdict) checkTarget(x *Exchange, event schema.Event) {
 	lead := target.From.Sub(change.At)
 	v.expect(lead.Abs() <= targetLead+time.Minute || target.From.Equal(event.Call.Start), Targets, "%s was answered at %s, and holds from %s", x.RequestID, change.At, target.From)
 	for m, until := minuteOf(target.From), minuteOf(standsUntil(event, i)); m < until; m++ {
-		if !v.expect(math.Abs(promiseAt(event, m)-target.AdmittedKW) <= roundingKW, Targets,
+		least := target.AdmittedKW
+		if uneven {
+			least = min(least, promiseAt(answered, m))
+		}
+		if !v.expect(least-roundingKW <= promiseAt(event, m) && promiseAt(event, m) <= target.AdmittedKW+roundingKW, Targets,
 			"event %d promises %g kW at %s, where %s was admitted %g", event.ID, promiseAt(event, m), clockFace(m), x.RequestID, target.AdmittedKW) {
 			break
 		}
@@ -53,10 +65,10 @@ func accepted(c schema.Change) bool { return c.Target != nil && c.Target.Decisio
 
 // promiseBefore returns what the rest of a cut was promised before a change, if that is one figure.
 func promiseBefore(event schema.Event, change int) (kw float64, known bool) {
-	kw, known = event.AdmittedKW, len(event.Call.Shape) == 0
+	kw, known = event.AdmittedKW, len(event.Call.Shape) == 0 && (promiseAt(event, minuteOf(event.Call.Start)) > 0 || event.Changes[change].Target.From.Sub(event.CalledAt) > targetLead+2*time.Minute)
 	for _, c := range event.Changes[:change] {
 		if accepted(c) {
-			kw, known = c.Target.AdmittedKW, true
+			kw, known = c.Target.AdmittedKW, known || c.Target.Reason == ""
 		}
 		known = known && c.ByMin <= 0
 	}
@@ -106,4 +118,34 @@ func (v *Verdict) checkFollowed(h *History, event schema.Event) {
 		}
 	}
 	v.expect(judged, Targets, "after the faults, event %d took no new target", event.ID)
+}
+
+// checkContested requires the events that have competed for a region's homes to be promised, together, no more than those draw with no event.
+func (v *Verdict) checkContested(h *History) {
+	const modelError = 1.1
+	var rivals []schema.Event
+	for _, event := range h.Events {
+		if slices.Contains(h.Contested, event.ID) {
+			rivals = append(rivals, event)
+		}
+	}
+	if !v.expect(len(rivals) == len(h.Contested), Targets, "of the competing events %v, only %d are in the final account", h.Contested, len(rivals)) {
+		return
+	}
+	// The weather stands still, and none of these homes has a battery.
+	homes, from, until := h.homesIn(rivals[0]), minuteOf(h.Ended)-20, minuteOf(h.Ended)
+	for m := range homes[0].TwinWh {
+		from = min(from, m+1)
+	}
+	_, twinKWh := energyKWh(homes, from, until)
+	drawKW, mostKW := twinKWh*60/float64(until-from), 0.0
+	for m := minuteOf(minTime(rivals[0].Call.Start, rivals[1].Call.Start)); m < minuteOf(rivals[0].End); m++ {
+		var kw float64
+		for _, event := range rivals {
+			kw += promiseAt(event, m)
+		}
+		mostKW = max(mostKW, kw)
+	}
+	v.figure("competing events on %d homes that draw %.0f kW: together they were promised up to %.0f", len(homes), drawKW, mostKW)
+	v.expect(mostKW <= modelError*drawKW, Targets, "events %v are promised %.0f kW together, of homes that draw %.0f", h.Contested, mostKW, drawKW)
 }
