@@ -92,8 +92,16 @@ type Exchange struct {
 	AdmittedKW float64 `json:"admitted_kw,omitempty"`
 	// StepsKW is the promise in each step of a call's Shape.
 	StepsKW []float64 `json:"steps_kw,omitempty"`
+	// Uneven takes the place of a new target's AdmittedKW, if the answer gave some minutes less.
+	Uneven []Promise `json:"uneven,omitempty"`
 	// Later is what the operator found on looking at a call again.
 	Later *Look `json:"later,omitempty"`
+}
+
+// Promise is what is admitted from the end of the one before.
+type Promise struct {
+	Until protocol.Minute `json:"until"`
+	KW    float64         `json:"kw"`
 }
 
 // AskStep is one step of a shaped ask.

@@ -17,10 +17,10 @@ const (
 	minTrackedPct       = 90
 )
 
-// target is an ask for the rest of a cut. Homes move to it from the minute moved, and its step begins once they have had the time.
+// target is an ask for the rest of a cut. Homes move to it from the minute moved, and its steps begin at from, once they have had the time.
 type target struct {
-	moved protocol.Minute
-	step
+	moved, from protocol.Minute
+	steps       []step
 }
 
 // replace ends the steps where t takes their place.
@@ -29,7 +29,7 @@ func (t target) replace(steps []step) []step {
 	for i := range steps {
 		steps[i].until = min(steps[i].until, t.moved)
 	}
-	return append(steps, t.step)
+	return append(steps, t.steps...)
 }
 
 // retarget applies a new target. While homes move to it, anything between it and the earlier ones will do.
@@ -39,14 +39,25 @@ func (c *conclusion) retarget(e *event, x *Exchange) {
 		return
 	}
 	reached := min(max(x.Asked.Minute()+trackingPeriod, e.start), e.end)
-	e.targets = append(e.targets, target{moved, step{from: reached, until: e.end, askPerHome: x.AskPerHome, admittedKW: x.AdmittedKW}})
-	askedKW := x.AskPerHome.KW() * float64(e.homes)
-	asked, promised := c.during(e.asked, moved, reached), c.during(e.promised, moved, reached)
-	for i := range asked {
-		asked[i], promised[i] = max(asked[i], askedKW), min(promised[i], x.AdmittedKW)
+	t, askedKW, parts := target{moved: moved, from: reached}, x.AskPerHome.KW()*float64(e.homes), x.Uneven
+	if len(parts) == 0 {
+		parts = []Promise{{Until: e.end, KW: x.AdmittedKW}}
 	}
-	c.during(e.asked, reached, e.end).fill(askedKW)
-	c.during(e.promised, reached, e.end).fill(x.AdmittedKW)
+	from := moved
+	for _, part := range parts {
+		until := min(part.Until, e.end)
+		asked, promised := c.during(e.asked, from, min(reached, until)), c.during(e.promised, from, min(reached, until))
+		for i := range asked {
+			asked[i], promised[i] = max(asked[i], askedKW), min(promised[i], part.KW)
+		}
+		if settled := max(from, reached); settled < until || until == e.end {
+			t.steps = append(t.steps, step{from: settled, until: until, askPerHome: x.AskPerHome, admittedKW: part.KW})
+			c.during(e.asked, settled, until).fill(askedKW)
+			c.during(e.promised, settled, until).fill(part.KW)
+		}
+		from = until
+	}
+	e.targets = append(e.targets, t)
 }
 
 // judgeTracking sets the true reduction against each new target, in the whole periods before the next.

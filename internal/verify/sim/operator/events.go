@@ -128,8 +128,22 @@ func (o *Operator) retarget(ctx context.Context, index int) {
 		o.conclude(exchange, &answer.Event, err)
 		if exchange.AskPerHome = protocol.WattsOf(step.AskKWPerHome); answer.Target != nil {
 			exchange.Status, exchange.AdmittedKW = string(answer.Target.Decision), answer.Target.AdmittedKW
+			exchange.Uneven = unevenRest(&answer)
 		}
 	})
+}
+
+// unevenRest returns what a new target is promised in each part of the cut, or nil if that is one figure.
+func unevenRest(answer *schema.ChangeResult) (parts []judge.Promise) {
+	for _, p := range answer.Event.Promises {
+		if p.Until.After(answer.Target.From) {
+			parts = append(parts, judge.Promise{Until: protocol.InstantOf(p.Until).Minute(), KW: p.AdmittedKW})
+		}
+	}
+	if len(parts) < 2 {
+		return nil
+	}
+	return parts
 }
 
 // awaitCall returns the named event once its call has been answered, since a change needs its number.
