@@ -77,6 +77,7 @@ func (b *Backend) answerTarget(ctx context.Context, command *control.Command) er
 		sections = append(sections, reply.View.Rests...)
 	}
 	retarget.Answer, retarget.Parts = coordinator.Divide(&move, sections)
+	retarget.Idle = retarget.Answer.Decision == schema.Refused
 	command.Change, command.Checked = &retarget, schedule.Mark
 	return nil
 }

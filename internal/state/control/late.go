@@ -88,7 +88,7 @@ func subjectOf(change Change) (_ subject, changes bool) {
 	case *Revise:
 		return subjectOfEvent(change.Event), true
 	case *Retarget:
-		return subjectOfEvent(change.Event), true
+		return subjectOfEvent(change.Event), !change.Idle
 	case *Amend:
 		return subjectOfEvent(change.Event), true
 	case *Confirm:

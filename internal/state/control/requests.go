@@ -150,7 +150,7 @@ func fingerprint(change Change) string {
 		change = &Amend{Event: asked.Event, To: asked.To}
 	case *Retarget:
 		plain := *asked
-		plain.Answer, plain.Parts, change = Target{}, nil, &plain
+		plain.Answer, plain.Parts, plain.Idle, change = Target{}, nil, false, &plain
 	}
 	// What a later level only adds to a request is left out too, so that a retry is known as the level rises.
 	encoded, err := wire.Encode(&Command{Level: wire.Format4, Change: change})

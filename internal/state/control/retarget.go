@@ -34,6 +34,8 @@ type Retarget struct {
 
 	Answer Target             `wire:"6"`
 	Parts  []shard.TargetPart `wire:"7"`
+	// Idle says that it is refused, and so makes no other request for its event late.
+	Idle bool `wire:"8,since8"`
 }
 
 // Target is the answer to a Retarget. A refusal changes nothing but the record.

@@ -3692,6 +3692,11 @@ func (m *Retarget) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(8) {
+		if m.Idle {
+			w.Bool(8, bool(m.Idle))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3717,6 +3722,8 @@ func (m *Retarget) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 8:
+			wire.ReadBool(r, &m.Idle)
 		default:
 			r.Skip()
 		}
@@ -3732,6 +3739,7 @@ func (m *Retarget) ClearWire() {
 	wire.Zero(&m.MinKWPerHome)
 	m.Answer.ClearWire()
 	wire.Zero(&m.Parts)
+	wire.Zero(&m.Idle)
 }
 
 // WriteWire is for package wire.

@@ -69,6 +69,20 @@ func TestARepeatedTargetOrReleaseGetsItsFirstAnswer(t *testing.T) {
 	})
 }
 
+func TestARefusedRaiseMakesNoCancelLate(t *testing.T) {
+	atSmallDesk(t, func(d *desk) {
+		e := d.callDeep(4, 60, 0.3)
+		d.wait(6 * time.Minute)
+		sent := d.Receive(api.WithArrival(d.Context(), api.Arrival{OwnIDs: true}))
+		d.wait(time.Second)
+		if target := d.mustChange(e, schema.ChangeRequest{Retarget: &schema.Retarget{AskKWPerHome: 3, MinKWPerHome: 3}}).Target; target.Decision != schema.Refused {
+			t.Errorf("the raise got %+v", target)
+		}
+		_, err := d.Change(sent, "ben", e.ID, schema.ChangeRequest{RequestID: "cancel", Cancel: true})
+		d.check(err)
+	})
+}
+
 func TestARefusedRaiseLeavesTheRecoveryThatAnExtensionForesaw(t *testing.T) {
 	atSmallDesk(t, func(d *desk) {
 		e := d.callDeep(4, 10, 0.3)
