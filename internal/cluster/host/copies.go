@@ -30,8 +30,9 @@ type following struct {
 	Epoch   uint64       `wire:"2"`
 	Applied uint64       `wire:"3"`
 	Whole   bool         `wire:"4"`
-	// Regardless means that the copy is wanted even if some of its models cannot be found.
-	Regardless bool `wire:"5"`
+	_       struct{}     `wire:"5"`
+	// Seeks means that the worker asks for any models that its copy lacks, and saves nothing over them.
+	Seeks bool `wire:"6,since8"`
 }
 
 // fedEntry is a committed entry, and what came of it on the server. A worker that finds otherwise has a faulty copy, and must not act on it.
@@ -144,37 +145,44 @@ func (g *Shard) tailAfter(f *following) (entries []fedEntry, grown <-chan struct
 	return entries, t.growth(), nil
 }
 
-var errRowsMissing = errors.New("the rows of the saved models have yet to be stored")
+var errRowsMissing = errors.New("some rows of the saved models could not be read")
 
-// copyFor returns the shard as it stands.
+// copyFor returns the shard as it stands. Its rows are read with no lock held: only the worker's owner could replace them.
 func (g *Shard) copyFor(f *following) (*shardCopy, error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if err := g.vouch(f.Holder, f.Epoch); err != nil {
+	c, saves, err := g.copyState(f)
+	if err != nil {
 		return nil, err
 	}
-	hold := g.host.with.Trace.Hold(int(g.id))
-	defer hold.For("copy")
-	c, scan, loans := new(shardCopy), g.host.Record(g.id), g.Loans()
-	for i, section := range g.state.Sections {
-		for _, chain := range section.Chains() {
-			had := len(c.Rows)
-			err := chain.Scan(scan, uint32(i), func(key, value []byte) error {
-				c.Rows = append(c.Rows, row{slices.Clone(key), slices.Clone(value)})
-				return nil
-			})
-			if len(c.Rows)-had != int(chain.Links) && !f.Regardless {
-				return nil, errors.Join(err, errRowsMissing)
-			}
+	for _, s := range saves {
+		had := len(c.Rows)
+		err := s.Chain.Scan(g.host.Record(g.id), s.Section, func(key, value []byte) error {
+			c.Rows = append(c.Rows, row{slices.Clone(key), slices.Clone(value)})
+			return nil
+		})
+		if len(c.Rows)-had != int(s.Chain.Links) && !f.Seeks {
+			return nil, errors.Join(err, errRowsMissing)
 		}
 	}
 	// A save that was shelved may be the beginning of a later one's chain.
 	slices.SortFunc(c.Rows, func(a, b row) int { return bytes.Compare(a.Key, b.Key) })
 	c.Rows = slices.CompactFunc(c.Rows, func(a, b row) bool { return bytes.Equal(a.Key, b.Key) })
+	return c, nil
+}
+
+// copyState returns a copy with no rows, and the saves that it names.
+func (g *Shard) copyState(f *following) (*shardCopy, []save, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if err := g.vouch(f.Holder, f.Epoch); err != nil {
+		return nil, nil, err
+	}
+	hold := g.host.with.Trace.Hold(int(g.id))
+	defer hold.For("copy")
+	c, loans := new(shardCopy), g.Loans()
 	for _, section := range slices.Sorted(maps.Keys(loans)) {
 		c.Loans = append(c.Loans, loans[section])
 	}
-	return c, replica.Split(g.state, func(piece []byte) error {
+	return c, savesOf(g.state), replica.Split(g.state, func(piece []byte) error {
 		c.State = append(c.State, slices.Clone(piece))
 		return nil
 	})

@@ -124,6 +124,9 @@ func (g *Shard) settlement(ctx context.Context, term uint64) (change shard.Chang
 	remind, err := forgotten.Read(g.host.Record(g.id))
 	if err != nil {
 		g.host.log.Error("could not read silent devices' last plans from the record", "shard", g.id, "error", err)
+		if g.host.Elapsed()-g.tenure.Load().ledSince < modelsPatience { // the shard is reminded only once, but cannot wait for ever
+			return nil
+		}
 	}
 	return remind
 }

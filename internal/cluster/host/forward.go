@@ -54,6 +54,8 @@ type call struct {
 	// CheckIn is a worker's address, and asks for a Briefing. Visit asks a worker for a Report.
 	CheckIn string `wire:"3505,since7"`
 	Visit   bool   `wire:"3506,since7"`
+	// Save asks a server for its rows of some saved models. From a worker, it asks for any server's.
+	Save *save `wire:"3510,since8"`
 }
 
 // answer is the reply to a call.
@@ -74,6 +76,7 @@ type answer struct {
 	Report   *workerReport `wire:"3501,since7"`
 	Copy     *shardCopy    `wire:"3502,since7"`
 	Entries  []fedEntry    `wire:"3503,since7"`
+	Saved    *savedModels  `wire:"3510,since8"`
 }
 
 // Submit commits a control command, on whichever server leads, and repeats it through a change of leader.
@@ -261,6 +264,8 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 		err = errNotReady
 	case c.Request != nil:
 		a.Reply, err = g.route(ctx, c)
+	case c.Save != nil:
+		a.Saved, err = g.ownSave(ctx, *c.Save)
 	case c.Proposals != nil:
 		err = g.accept(ctx, c.Proposals)
 	case c.Release != 0:

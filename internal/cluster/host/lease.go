@@ -87,6 +87,9 @@ func (g *Shard) checkLease() {
 	if g.owner != nil && epoch != g.epoch {
 		g.dismiss()
 	}
+	if g.estate != nil && g.estate.epoch != epoch {
+		g.estate = nil
+	}
 	g.noteTenure()
 }
 

@@ -9,14 +9,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 )
 
-const (
-	lendTimeout = 30 * time.Second
-	// rowsPatience is how long a takeover waits for saved models. An entry's rows are stored just after it is applied.
-	rowsPatience = 2 * time.Second
-)
-
-// ModelsLostMessage is logged at a takeover that has given up on some saved models.
-const ModelsLostMessage = "could not read a shard's saved models, so its owner starts from cautious ones"
+const lendTimeout = 30 * time.Second
 
 // loans holds the latest that this server has of each of a shard's sections.
 type loans struct {
@@ -60,23 +53,4 @@ func (g *Shard) lend(loan *owner.Loan) {
 			})
 		}
 	}
-}
-
-// inherit reads what earlier owners have learned, and reports whether to take over with it. The caller holds mu.
-func (g *Shard) inherit() (owner.Inheritance, bool) {
-	from, now := owner.Inherit(g.state, g.host.Record(g.id), g.Loans(), g.now(), g.host.with.SideBySide), g.host.Elapsed()
-	if from.Err != nil && g.readUntil == 0 {
-		g.readUntil = now + rowsPatience
-	}
-	if from.Err != nil && now < g.readUntil {
-		g.host.Go(func() {
-			g.host.pause(context.Background(), retryPause, nil)
-			signal(g.wake)
-		})
-		return from, false
-	}
-	if g.readUntil = 0; from.Err != nil {
-		g.host.log.Error(ModelsLostMessage, "shard", g.id, "error", from.Err)
-	}
-	return from, true
 }

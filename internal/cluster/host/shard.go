@@ -6,7 +6,6 @@ import (
 	"hash/fnv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/decide/owner"
@@ -65,9 +64,9 @@ type Shard struct {
 	// jumps is how often the time had leapt when the owner began, and lastNow the last time that it was given.
 	jumps   uint64
 	lastNow protocol.Instant
-	// readUntil, unless zero, is when a takeover stops waiting for rows.
-	readUntil time.Duration
-	loans     loans
+	// estate is nil unless a takeover is under way, or its owner is a stand-in.
+	estate *estate
+	loans  loans
 	// retired sums the counters of earlier owners.
 	retired owner.Stats
 
@@ -176,7 +175,7 @@ func (g *Shard) replace(state *shard.State) {
 	g.tail.dropFirst(len(g.tail.entries))
 	g.stateMu.Lock()
 	defer g.stateMu.Unlock()
-	g.state = state
+	g.state, g.estate = state, nil
 	g.noteTenure()
 	g.host.noteLevel(replica.GroupID(g.id), state.Level)
 	g.noteUndated()
@@ -205,7 +204,7 @@ func (g *Shard) Lead(term uint64) {
 func (g *Shard) Follow() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.term, g.readUntil = 0, 0
+	g.term = 0
 	g.confirmed.Store(int64(g.host.Elapsed()))
 	g.checkLease()
 	signal(g.wake) // it may be waiting to take over

@@ -77,13 +77,23 @@ func (g *Shard) admittedTurn(ctx context.Context, onBeat bool) (owned, worked bo
 	if !due {
 		return g.takeTurn(onBeat, viewing)
 	}
-	g.aheadOfPlanning(ctx, func() { owned, worked = g.takeTurn(onBeat, viewing) })
+	g.aheadOfPlanning(ctx, func() {
+		g.readEstate()
+		owned, worked = g.takeTurn(onBeat, viewing)
+	})
 	return owned, worked
 }
 
+// takeoverDue first drops an owner whose models are dated by the time before a leap, or that stood in for some which have turned up.
 func (g *Shard) takeoverDue() (due, pressing bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.checkLease(); g.owner != nil && (g.jumps != g.host.clockJumps() || g.estate.relievesStandIn()) && !g.owner.Proposing() {
+		if g.host.isWorker() { // it has not kept the rows that the next would start from
+			g.dismiss()
+		}
+		g.retire()
+	}
 	if g.owner != nil || g.entitlement() == 0 {
 		return false, false
 	}

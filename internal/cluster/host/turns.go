@@ -69,19 +69,18 @@ func (g *Shard) hear(queue *backlog, work input, bytes int) bool {
 
 // Turn passes on what was waiting when it began, and lets the owner take one step. It reports
 // whether there is an owner, and whether more may be due at once.
-func (g *Shard) Turn(onBeat bool) (owned, worked bool) { return g.takeTurn(onBeat, true) }
+func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
+	if due, _ := g.takeoverDue(); due {
+		g.readEstate()
+	}
+	return g.takeTurn(onBeat, true)
+}
 
 func (g *Shard) takeTurn(onBeat, viewing bool) (owned, worked bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	defer g.survive()
-	if g.checkLease(); g.owner != nil && g.jumps != g.host.clockJumps() && !g.owner.Proposing() {
-		// What it holds is dated by the time before the leap. A worker has not kept the models that the next would start from.
-		if g.host.isWorker() {
-			g.dismiss()
-		}
-		g.retire()
-	}
+	g.checkLease()
 	if g.term != 0 && g.unsettled(g.owner == nil && g.entitlement() != 0) {
 		if g.owner != nil {
 			g.dismiss()

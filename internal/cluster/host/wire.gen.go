@@ -23,6 +23,8 @@ func WireMessages() []wire.Message {
 		new(proposals),
 		new(revocation),
 		new(row),
+		new(save),
+		new(savedModels),
 		new(sending),
 		new(shardCopy),
 		new(tokenVerdict),
@@ -455,6 +457,13 @@ func (m *answer) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(8) {
+		if m.Saved != nil {
+			at := w.Begin(3510)
+			m.Saved.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -525,6 +534,11 @@ func (m *answer) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 3510:
+			wire.New(&m.Saved)
+			end := r.Enter()
+			m.Saved.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -547,6 +561,7 @@ func (m *answer) ClearWire() {
 	wire.Zero(&m.Report)
 	wire.Zero(&m.Copy)
 	wire.Zero(&m.Entries)
+	wire.Zero(&m.Saved)
 }
 
 // WriteWire is for package wire.
@@ -635,6 +650,13 @@ func (m *call) WriteWire(w *wire.Writer) {
 			w.Bool(3506, bool(m.Visit))
 		}
 	}
+	if w.Has(8) {
+		if m.Save != nil {
+			at := w.Begin(3510)
+			m.Save.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -699,6 +721,11 @@ func (m *call) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.CheckIn)
 		case 3506:
 			wire.ReadBool(r, &m.Visit)
+		case 3510:
+			wire.New(&m.Save)
+			end := r.Enter()
+			m.Save.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -725,6 +752,7 @@ func (m *call) ClearWire() {
 	wire.Zero(&m.Follow)
 	wire.Zero(&m.CheckIn)
 	wire.Zero(&m.Visit)
+	wire.Zero(&m.Save)
 }
 
 // WriteWire is for package wire.
@@ -785,8 +813,10 @@ func (m *following) WriteWire(w *wire.Writer) {
 	if m.Whole {
 		w.Bool(4, bool(m.Whole))
 	}
-	if m.Regardless {
-		w.Bool(5, bool(m.Regardless))
+	if w.Has(8) {
+		if m.Seeks {
+			w.Bool(6, bool(m.Seeks))
+		}
 	}
 }
 
@@ -804,8 +834,8 @@ func (m *following) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Applied)
 		case 4:
 			wire.ReadBool(r, &m.Whole)
-		case 5:
-			wire.ReadBool(r, &m.Regardless)
+		case 6:
+			wire.ReadBool(r, &m.Seeks)
 		default:
 			r.Skip()
 		}
@@ -818,7 +848,7 @@ func (m *following) ClearWire() {
 	wire.Zero(&m.Epoch)
 	wire.Zero(&m.Applied)
 	wire.Zero(&m.Whole)
-	wire.Zero(&m.Regardless)
+	wire.Zero(&m.Seeks)
 }
 
 // WriteWire is for package wire.
@@ -1001,6 +1031,70 @@ func (m *row) ReadWire(r *wire.Reader) {
 func (m *row) ClearWire() {
 	wire.Zero(&m.Key)
 	wire.Zero(&m.Value)
+}
+
+// WriteWire is for package wire.
+func (m *save) WriteWire(w *wire.Writer) {
+	if m.Section != 0 {
+		w.Uint(1, uint64(m.Section))
+	}
+	{
+		at := w.Enter(2)
+		m.Chain.WriteWire(w)
+		w.Leave(2, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *save) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Section)
+		case 2:
+			end := r.Enter()
+			m.Chain.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *save) ClearWire() {
+	wire.Zero(&m.Section)
+	m.Chain.ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *savedModels) WriteWire(w *wire.Writer) {
+	if len(m.Models) > 0 {
+		w.Bytes(1, m.Models)
+	}
+	if m.Damage != "" {
+		w.String(2, string(m.Damage))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *savedModels) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBytes(r, &m.Models)
+		case 2:
+			wire.ReadString(r, &m.Damage)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *savedModels) ClearWire() {
+	wire.Zero(&m.Models)
+	wire.Zero(&m.Damage)
 }
 
 // WriteWire is for package wire.

@@ -95,11 +95,10 @@ func (w *Worker) hold(ctx context.Context, g *Shard, epoch uint64) error {
 	defer cancel(nil)
 	g.confirmed.Store(int64(w.servers.offerFor(g.id).asked))
 	w.Go(func() { cancel(w.watchLease(ctx, g, epoch)) })
-	f, began := following{Holder: w.holder(), Epoch: epoch, Whole: true}, w.Elapsed()
+	f := following{Holder: w.holder(), Epoch: epoch, Whole: true, Seeks: true}
 	span := w.with.Trace.Begin("fetch", int(g.id))
 	for ctx.Err() == nil {
 		changed := w.Node.Changed()
-		f.Regardless = w.Elapsed()-began > rowsPatience
 		a, err := w.fetch(ctx, g, f)
 		switch {
 		case schema.CodeOf(err) == schema.Conflict:

@@ -122,6 +122,8 @@ func (h *Host) HandleWorker(ctx context.Context, name string, request []byte) ([
 		err = errNotOwner
 	case c.Follow != nil && c.Follow.Whole:
 		a.Copy, err = g.copyFor(c.Follow)
+	case c.Save != nil:
+		a.Saved, err = g.findSave(ctx, *c.Save)
 	case c.Follow != nil:
 		a.Entries, err = g.entriesFor(ctx, c.Follow)
 	default:

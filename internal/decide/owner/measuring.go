@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/decide/views"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -54,6 +55,8 @@ type sectionMeasuring struct {
 	// inherited says that an earlier owner saved its models.
 	inherited bool
 	kept      kept
+	// awaited, unless zero, names saved models that could not be read. The section then runs on cautious ones, which it never saves.
+	awaited record.Chain
 	// saving counts its saves in flight.
 	saving int
 	// awaitingSave has the requests that are answered once its models are committed, oldest first.
@@ -190,9 +193,9 @@ func (o *Owner) followed(slot grid.Slot) *protocol.Plan {
 
 // save commits a section's models and totals.
 func (s *section) save(done func(*shard.Result)) {
-	s.savedAt, s.modelsDue, s.routineDue, s.joined = s.owner.now.Minute().Start(), false, false, false
+	s.savedAt, s.modelsDue, s.routineDue, s.joined = s.owner.now.Minute().Start(), false, false, s.joined && s.standsIn()
 	for _, other := range s.owner.sections {
-		if other.joined { // this save may drop the last copy of what that one has taken over
+		if other.joined && !s.standsIn() { // this save may drop the last copy of what that one has taken over
 			other.save(nil)
 		}
 	}
@@ -277,7 +280,9 @@ func (o *Owner) replyOnceSaved(id uint64, reply Reply, sections []*section) {
 // onceSaved calls done when the section's models, as they are now, have been committed. A feed comes in many
 // batches and each save costs a whole section, so all that come while one is on its way share the next.
 func (s *section) onceSaved(done func(error)) {
-	if s.awaitingSave = append(s.awaitingSave, done); len(s.awaitingSave) == 1 {
+	if s.standsIn() {
+		done(errUnread)
+	} else if s.awaitingSave = append(s.awaitingSave, done); len(s.awaitingSave) == 1 {
 		s.saveForThoseWaiting()
 	}
 }

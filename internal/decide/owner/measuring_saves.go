@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // Models are large, and change a little everywhere. So the log carries only patches, which replicas store as rows and never decode.
@@ -48,6 +49,8 @@ type bequest struct {
 	shelved [][]byte
 	// unread is why its rows could not be read, and damaged why they could not be decoded.
 	unread, damaged error
+	// awaited names rows that were not read, and may yet be.
+	awaited record.Chain
 }
 
 // Each does some pieces of work, in any order or side by side, and returns when all are done.
@@ -60,8 +63,21 @@ func InTurn(pieces int, work func(int)) {
 	}
 }
 
-// Inherit reads each section's saved models, and brings them up to date with any loan that fits. Loans are by section.
-func Inherit(state *shard.State, scan record.Scanner, loans map[int32]*Loan, now protocol.Instant, each Each) Inheritance {
+// ErrModelsDamaged marks saved models that no server has whole. Only those may be saved over.
+var ErrModelsDamaged = errors.New("they are damaged on every server")
+
+var errUnread = schema.Errorf(schema.Unavailable, "no server can read this feeder's saved models now, so nothing can be added to them; try again")
+
+// Saves returns the models at the end of a section's chain.
+type Saves func(section uint32, chain record.Chain) ([]byte, error)
+
+// SavesIn reads them from rows.
+func SavesIn(scan record.Scanner) Saves {
+	return func(section uint32, chain record.Chain) ([]byte, error) { return chain.Read(scan, section) }
+}
+
+// Inherit takes each section's saved models, and brings them up to date with any loan that fits. Loans are by section.
+func Inherit(state *shard.State, saves Saves, loans map[int32]*Loan, now protocol.Instant, each Each) Inheritance {
 	from := Inheritance{sections: make([]bequest, len(state.Sections))}
 	each(len(from.sections), func(i int) {
 		section, b := state.Sections[i], &from.sections[i]
@@ -69,8 +85,10 @@ func Inherit(state *shard.State, scan record.Scanner, loans map[int32]*Loan, now
 		models := saved.Models
 		b.shelved = section.ShelvedTotals(now)
 		if b.totals = saved.Totals; saved.Kept.Links > 0 {
-			if models, b.unread = saved.Kept.Read(scan, uint32(i)); b.unread == nil {
+			if models, b.unread = saves(uint32(i), saved.Kept); b.unread == nil {
 				b.kept = kept{saved.Kept, models}
+			} else if !errors.Is(b.unread, ErrModelsDamaged) {
+				b.awaited = saved.Kept
 			}
 		}
 		// A loan from a history that was given up may name the same chain, and then fails its checksum.
@@ -95,9 +113,14 @@ func (o *Owner) restoreLearning(from Inheritance) {
 		s := o.sections[i]
 		o.models.RestoreSaved(b.models)
 		o.modelsLost = errors.Join(o.modelsLost, b.damaged, o.book.RestoreAmong(b.totals, b.shelved))
-		s.kept, s.savedAt = b.kept, o.models.AsOf(s.stored().Feeder)
+		s.kept, s.awaited, s.savedAt = b.kept, b.awaited, o.models.AsOf(s.stored().Feeder)
 		o.learnedAt, s.inherited = max(o.learnedAt, s.savedAt), s.savedAt != 0
 	}
+}
+
+// standsIn reports whether a save of the section's models could replace some that were not read, or drop the last copy of what such a section has taken over.
+func (s *section) standsIn() bool {
+	return slices.ContainsFunc(s.owner.sections, func(other *section) bool { return other.awaited.Links > 0 && (other == s || other.joined) })
 }
 
 // patchable reports whether the state will still have the section's last save when a new one is applied.
@@ -109,7 +132,7 @@ func (s *section) mayLend() bool {
 	cutting := slices.ContainsFunc(s.owner.active, func(e *shard.Event) bool {
 		return e.Cut().Has(now) && s.owner.state.Covers(&e.Order, s.index)
 	})
-	return !cutting && s.patchable() && s.kept.chain == stored.Kept && s.kept.chain.Links > 0 && !stored.Leapt(s.owner.now) && !s.owner.elapsed(stored.KeptAt, keepEvery)
+	return !cutting && !s.standsIn() && s.patchable() && s.kept.chain == stored.Kept && s.kept.chain.Links > 0 && !stored.Leapt(s.owner.now) && !s.owner.elapsed(stored.KeptAt, keepEvery)
 }
 
 // lend commits the section's totals, and then lends its models. So no owner ever starts from models that are newer than its totals.
@@ -126,6 +149,15 @@ func (s *section) lend() {
 
 // proposeLearn proposes a whole save, as patches.
 func (s *section) proposeLearn(learn *shard.Learn, done func(*shard.Result)) {
+	if s.standsIn() {
+		learn.Models = nil
+		if s.awaited.Links > 0 && s.awaited != s.stored().Kept { // they are on the shelf, and totals of this date would have others taken in their place
+			if done != nil {
+				done(&shard.Result{Err: errUnread})
+			}
+			return
+		}
+	}
 	stored, models := s.stored(), learn.Models
 	var base, totals []byte
 	if s.patchable() {

@@ -293,7 +293,7 @@ func (r *rig) failOver() {
 }
 
 func (r *rig) inheritance() owner.Inheritance {
-	from := owner.Inherit(r.state, r.record.scan, r.loans, r.now, owner.InTurn)
+	from := owner.Inherit(r.state, owner.SavesIn(r.record.scan), r.loans, r.now, owner.InTurn)
 	if from.Err != nil {
 		r.Fatal(from.Err)
 	}

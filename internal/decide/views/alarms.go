@@ -72,7 +72,7 @@ func (r *Reader) alarms() []schema.Alarm {
 	if r.owner.ModelsLost() != nil && len(s.transformers) > 0 {
 		alarms = append(alarms, schema.Alarm{
 			ID: "models_lost:" + s.transformers[0].ID, Code: "models_lost", Severity: schema.Warning, Feeder: s.transformers[0].Feeder,
-			Message: fmt.Sprintf("Saved models could not be read (%v). Import the history again.", r.owner.ModelsLost()),
+			Message: fmt.Sprintf("Saved models could not be read (%v). If they are damaged on every server, import the history again. Otherwise they return once a server can read them.", r.owner.ModelsLost()),
 		})
 	}
 	return alarms

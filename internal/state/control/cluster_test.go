@@ -249,7 +249,7 @@ func (c *cluster) commit(s *testShard, command *shard.Command) {
 func (c *cluster) elect(s *testShard) {
 	s.term++
 	s.state, s.open = recode(c.T, s.state), map[uint64]func(owner.Reply){}
-	s.owner = owner.New(s.state, s.term, c.now, owner.Inherit(s.state, s.rows.scan, nil, c.now, owner.InTurn))
+	s.owner = owner.New(s.state, s.term, c.now, owner.Inherit(s.state, owner.SavesIn(s.rows.scan), nil, c.now, owner.InTurn))
 }
 
 // failOver gives the control group a new leader, which has only the last one's snapshot.
