@@ -168,7 +168,9 @@ func (c *Core) Effects() Effects {
 				continue
 			}
 			p.outbox[lane] = nil
-			c.post(p, lane, envelope)
+			for part := range envelope.parts() {
+				c.post(p, lane, part)
+			}
 		}
 	}
 	effects := c.effects

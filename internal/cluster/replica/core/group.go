@@ -180,7 +180,7 @@ func (g *group) advance() {
 			case kind == pb.MsgSnap:
 				g.ship(m)
 			default:
-				g.core.send(g.id, m)
+				g.core.send(g.id, g.lighten(m))
 			}
 		}
 		g.confirmReads(ready.ReadStates)

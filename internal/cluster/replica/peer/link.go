@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// laneDepth bounds a lane's queue. Raft's flow control bounds the bytes in it.
-	laneDepth   = 1024
 	bufferBytes = 64 << 10
 	// keptBytes is the largest buffer that a lane keeps between envelopes.
 	keptBytes   = 4 << 20
@@ -30,7 +28,7 @@ const (
 type link struct {
 	transport *Transport
 	address   string
-	lanes     [core.Lanes]chan *core.Envelope
+	lanes     [core.Lanes]*lane
 	ctx       context.Context
 	used      time.Time // guarded by transport.mu
 
@@ -64,7 +62,7 @@ func (t *Transport) newLink(address string) *link {
 	l := &link{transport: t, address: address, ctx: ctx}
 	l.beginSession()
 	for lane := range l.lanes {
-		l.lanes[lane] = make(chan *core.Envelope, laneDepth)
+		l.lanes[lane] = newLane()
 	}
 	if ctx.Err() != nil {
 		cancel()
@@ -117,25 +115,18 @@ func (l *link) endSession() {
 }
 
 // Send queues an envelope without blocking. It drops it if the lane is full or down.
-func (t *Transport) Send(out core.Outbound) {
-	select {
-	case t.link(out.Address).lanes[out.Lane] <- out.Envelope:
-	default:
-	}
-}
+func (t *Transport) Send(out core.Outbound) { t.link(out.Address).lanes[out.Lane].put(out.Envelope) }
 
 func (l *link) keepStreaming(lane int) {
-	queue := l.lanes[lane]
+	waiting := l.lanes[lane]
 	for {
 		select {
-		case first := <-queue:
-			l.stream(lane, first)
+		case first := <-waiting.queue:
+			l.stream(lane, waiting.taken(first))
 		case <-l.ctx.Done():
 			return
 		}
-		for range len(queue) {
-			<-queue
-		}
+		waiting.empty()
 		sleep(l.ctx, redialDelay)
 	}
 }
@@ -148,7 +139,7 @@ func (l *link) stream(lane int, first *core.Envelope) {
 	l.outflows[lane] = flow
 	l.mu.Unlock()
 	defer cancel()
-	body := &laneBody{ctx: ctx, queue: l.lanes[lane], next: first}
+	body := &laneBody{ctx: ctx, lane: l.lanes[lane], next: first}
 	body.frames.WriteString(greeting)
 	counted := &countingReader{body, func(n int) { flow.sent.Add(uint64(n)) }}
 	_, err := l.transport.post(ctx, l.transport.client, l.address, fmt.Sprintf("/lane/%d?stream=%d", lane, flow.id), counted)
@@ -162,7 +153,7 @@ func (l *link) stream(lane int, first *core.Envelope) {
 // goroutine takes them from the queue, since each hand-over would wake a thread.
 type laneBody struct {
 	ctx    context.Context
-	queue  <-chan *core.Envelope
+	lane   *lane
 	next   *core.Envelope // taken from the queue, or nil
 	frames bytes.Buffer
 }
@@ -171,10 +162,11 @@ func (b *laneBody) Read(p []byte) (int, error) {
 	if b.frames.Len() == 0 && b.frames.Cap() > keptBytes {
 		b.frames = bytes.Buffer{}
 	}
-	for b.frames.Len() == 0 || b.frames.Len() < len(p) && (b.next != nil || len(b.queue) > 0) {
+	for b.frames.Len() == 0 || b.frames.Len() < len(p) && (b.next != nil || len(b.lane.queue) > 0) {
 		if b.next == nil {
 			select {
-			case b.next = <-b.queue:
+			case e := <-b.lane.queue:
+				b.next = b.lane.taken(e)
 			case <-b.ctx.Done():
 				return 0, b.ctx.Err()
 			}
