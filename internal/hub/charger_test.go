@@ -139,6 +139,16 @@ func TestAChargerIsPairedForWSSAndTheFirstCard(t *testing.T) {
 	g.expect(g.secure, "ours", "Invalid")
 }
 
+func TestAChargerWithAPasswordOfItsOwnMustUseWSSToo(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "password")
+	must(0, os.WriteFile(file, []byte("sixteen-letters!"), 0o600))
+	g := pairCharger(t, "--charger-password-file", file)
+	if !must(hub.Dir(g.folder).Load()).Devices[0].Access.SecureOnly {
+		t.Error("it may connect without TLS")
+	}
+}
+
 // Such a pairing is stored as those of format 6 were.
 func TestAChargerThatMayUseWSDoesSoOnlyUntilItHasUsedWSS(t *testing.T) {
 	t.Parallel()

@@ -80,11 +80,7 @@ func describeCards(p *hub.Pairing) string {
 // chargerAccess reads the flags of pair.
 func chargerAccess(command *cobra.Command) (access driver.Access, err error) {
 	flags := command.Flags()
-	// A charger that cannot take the standard's password is older than its rules for TLS.
-	plain := flags.Changed("charger-password-file")
-	if flags.Changed("allow-ws") {
-		plain, _ = flags.GetBool("allow-ws")
-	}
+	plain, _ := flags.GetBool("allow-ws")
 	access = driver.Access{Locked: true, SecureOnly: !plain}
 	if flags.Changed("cards") {
 		if err = setCards(&access, command.Flag("cards").Value.String()); err != nil {

@@ -30,7 +30,7 @@ func newPair() *cobra.Command {
 	command.Flags().Bool("charger", false, "DEVICE is a car charger's OCPP identity")
 	command.Flags().String("charger-password-file", "", "a password for the charger to sign in with, if it cannot take one of 32 characters")
 	command.Flags().String("cards", "", "the cards that may start a charge, with commas between, or any (default: the first that the charger is shown)")
-	command.Flags().Bool("allow-ws", false, "let a charger that cannot use wss send its password in the clear (default with --charger-password-file)")
+	command.Flags().Bool("allow-ws", false, "let a charger that cannot use wss send its password in the clear")
 	addNameplateFlags(command)
 	for _, flag := range []string{"id", "password-file", "kw"} {
 		cobra.CheckErr(command.MarkFlagRequired(flag))
