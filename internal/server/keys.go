@@ -67,7 +67,6 @@ func (n *node) takeKeys(secrets setup.Secrets, accepted [][]byte) error {
 	if err := n.credentials.Trust(authorities.CertificatesPEM()); err != nil {
 		return err
 	}
-	n.revocations.VerifyAgain()
 	if err := setup.ReplaceKeys(n.dir, secrets); err != nil {
 		return err
 	}

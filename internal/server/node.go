@@ -65,7 +65,7 @@ func loadNode(ctx context.Context, dir string, role identity.NodeRole, log *slog
 	log.Info("starting", "role", role, "version", build.This().Version, "format", build.This().Format, "simulation", config.Cluster.Clock.Simulated())
 	revoked := make(chan struct{})
 	n := &node{dir: dir, config: config, credentials: credentials, log: log, revoked: revoked, closeRevoked: sync.OnceFunc(func() { close(revoked) })}
-	n.dialRelay, n.own.dir, n.own.log = n.relayDial(), dir, log
+	n.dialRelay, n.own.dir, n.own.log, n.revocations.Own = n.relayDial(), dir, log, credentials
 	if n.trace, err = trace.Open(ctx, config.Name, string(role), sched.Cores); err != nil {
 		return nil, fmt.Errorf("starting the trace: %w", err)
 	}

@@ -13,7 +13,8 @@ import (
 type Revocations struct {
 	valid   atomic.Pointer[map[string]Invitations]
 	refresh atomic.Pointer[func() error]
-	trust   atomic.Uint64 // rises when the authorities change
+	// Own, if set before any Guard, has a connection broken once its authorities no longer include the signer of the caller's certificate.
+	Own *Credentials
 }
 
 // Invitations is a range of their numbers, with both ends.
@@ -25,9 +26,6 @@ func (r *Revocations) Set(valid map[string]Invitations) { r.valid.Store(&valid) 
 // SetRefresh gives a function that returns once the list is up to date, or nil while this server is out of touch.
 // To an old list, every invitation since a forced gate is too new. So that is refused only with a refresh, and for good only after one.
 func (r *Revocations) SetRefresh(refresh func() error) { r.refresh.Store(&refresh) }
-
-// VerifyAgain says that the authorities have changed. A connection is then broken if none of them signed its certificate.
-func (r *Revocations) VerifyAgain() { r.trust.Add(1) }
 
 // check returns, with a refusal that an old list may have caused, the refresh that would tell.
 func (r *Revocations) check(node *Node) (refresh func() error, _ error) {
@@ -92,7 +90,7 @@ type guardedConn struct {
 	revocations *Revocations
 	caller      atomic.Pointer[Node] // nil until the handshake names it
 	verify      atomic.Pointer[func() error]
-	verified    atomic.Uint64 // the trust under which it last passed
+	verified    atomic.Pointer[trust] // under which it last passed
 }
 
 // Read checks afterwards, since it may have been waiting since before the revocation.
@@ -101,7 +99,10 @@ func (c *guardedConn) Read(b []byte) (int, error) {
 	if _, revoked := c.revocations.check(c.caller.Load()); revoked != nil {
 		return 0, revoked
 	}
-	if trust, verify := c.revocations.trust.Load(), c.verify.Load(); verify != nil && c.verified.Load() != trust {
+	if c.revocations.Own == nil {
+		return n, err
+	}
+	if trust, verify := c.revocations.Own.trust.Load(), c.verify.Load(); verify != nil && c.verified.Load() != trust {
 		if err := (*verify)(); err != nil {
 			return 0, err
 		}
