@@ -65,8 +65,6 @@ type sectionMeasuring struct {
 	joined bool
 	// withholding plans what protection would withhold in a cut.
 	withholding *Errand
-	// protecting has each device's last protecting plan, or nil.
-	protecting map[grid.Slot]*protocol.Plan
 }
 
 // upkeep learns from the last minute, saves what has been learned, and has the shard forget what has ended.

@@ -1,13 +1,11 @@
 package owner
 
 import (
-	"maps"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -21,11 +19,7 @@ const withheldLife protocol.Minute = 15
 // foreseeWithheld has those turns planned for one cut that is due for it. It is for one call a minute.
 func (s *section) foreseeWithheld() {
 	o, now := s.owner, s.owner.now.Minute()
-	if !s.protective() {
-		s.protecting = nil
-		return
-	}
-	if s.noteProtecting(); s.withholding.open() || len(s.members) == 0 {
+	if !s.protective() || s.withholding.open() || len(s.members) == 0 {
 		return
 	}
 	for _, e := range o.active {
@@ -41,21 +35,6 @@ func (s *section) foreseeWithheld() {
 	}
 }
 
-// noteProtecting remembers each device's last protecting plan, since the ledger forgets one that an event's has replaced.
-func (s *section) noteProtecting() {
-	if s.protecting == nil {
-		s.protecting = map[grid.Slot]*protocol.Plan{}
-	}
-	for _, t := range s.members {
-		accounts := s.owner.state.Transformers[t].Ledger.Accounts
-		for i := range accounts {
-			if plan := accounts[i].Newest(); plan == nil || planner.Protective(plan) {
-				s.protecting[accounts[i].Slot] = plan
-			}
-		}
-	}
-}
-
 // preheats reports whether an event's plans have begun to warm any of the section's homes.
 func (s *section) preheats(e *shard.Event) bool {
 	warms := func(p *protocol.Plan) bool {
@@ -67,13 +46,13 @@ func (s *section) preheats(e *shard.Event) bool {
 }
 
 func (s *section) planWithheld(errand *Errand, span commitment.Span) (work, then func()) {
-	o, problem, displaced := s.owner, s.protectingProblem(errand, nil), maps.Clone(s.protecting)
+	o, problem := s.owner, s.protectingProblem(errand, nil)
 	ids := make([]string, len(s.members))
 	for position, t := range s.members {
 		ids[position] = o.state.Transformers[t].ID
 	}
 	var withheld map[int][]forecast.Withheld
-	return func() { withheld = planner.Withheld(problem, displaced, span) }, func() {
+	return func() { withheld = planner.Withheld(problem, span) }, func() {
 		byID := make(map[string][]forecast.Withheld, len(withheld))
 		for position, watts := range withheld {
 			byID[ids[position]] = watts

@@ -7,22 +7,21 @@ import (
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/protect"
 	"northmere.example/rebound/internal/model/commitment"
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
 // Withheld returns, by position, the watts that protection would take off each protected transformer's load if there were no events,
 // in each forecast.BlockMinutes of some minutes. Turns leave room for every home that may run, so the limit alone does not tell.
-// The problem's section must be a Snapshot of the whole, which this changes. Displaced has the protecting plans that events' have replaced.
-func Withheld(p Problem, displaced map[grid.Slot]*protocol.Plan, span commitment.Span) map[int][]forecast.Withheld {
+// The problem's section must be a Snapshot of the whole, which this changes.
+func Withheld(p Problem, span commitment.Span) map[int][]forecast.Withheld {
 	for _, t := range p.Section.(*Snapshot).Transformers {
 		for i := range t.Ledger.Accounts {
 			a := &t.Ledger.Accounts[i]
 			if a.Newest() == nil || Protective(a.Newest()) {
 				continue
 			}
-			a.Plans, a.Reserved = nil, false
-			if old := displaced[a.Slot]; old != nil && old.End() > p.Now.Minute() {
+			old := a.LastProtecting()
+			if a.Plans, a.Reserved = nil, false; old != nil && old.End() > p.Now.Minute() {
 				a.Plans = []*protocol.Plan{new(*old)}
 				a.Plans[0].Version = a.Held
 			}

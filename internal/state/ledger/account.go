@@ -43,6 +43,8 @@ type Account struct {
 	Sure *Sure `wire:"610"`
 	// Pickup is the last that it began, or nil.
 	Pickup *Pickup `wire:"1210,since5"`
+	// Displaced is the protecting plan that the one which it holds has replaced, or nil. A cut is measured against that. Nothing is charged for it.
+	Displaced *protocol.Plan `wire:"1211,since8"`
 }
 
 // Acknowledged returns the plan that the device is known to have stored, or nil.
@@ -59,6 +61,16 @@ func (a *Account) Newest() *protocol.Plan {
 		return issued[len(issued)-1]
 	}
 	return nil
+}
+
+// LastProtecting returns the newest protecting plan that was issued since the device last had none, or nil.
+func (a *Account) LastProtecting() *protocol.Plan {
+	for _, p := range slices.Backward(a.issued()) {
+		if Slotless(p) {
+			return p
+		}
+	}
+	return a.Displaced
 }
 
 // Unanswered returns the issued plans that the device has neither acknowledged nor declined, oldest first.
@@ -232,7 +244,13 @@ func (a *Account) Acknowledge(held, declined protocol.Version, now protocol.Minu
 	a.advance(now)
 	a.Held = held
 	for len(a.Plans) > 0 && a.Plans[0].Version < held {
+		if Slotless(a.Plans[0]) {
+			a.Displaced = a.Plans[0]
+		}
 		a.Plans = append([]*protocol.Plan{}, a.Plans[1:]...) // a part of the old list would keep the former plan in memory
+	}
+	if p := a.Acknowledged(); p == nil || Slotless(p) {
+		a.Displaced = nil
 	}
 	if declined > held {
 		a.Plans = slices.DeleteFunc(slices.Clone(a.Plans), func(p *protocol.Plan) bool { return held < p.Version && p.Version <= declined })
@@ -247,7 +265,7 @@ func (a *Account) Expire(m protocol.Minute) {
 		a.Plans = a.Plans[1:]
 	}
 	if len(a.Plans) == 0 {
-		a.Plans = nil
+		a.Plans, a.Displaced = nil, nil
 	}
 	if a.Pickup != nil && a.Pickup.Back+protocol.LongestPickup+LongestCatchUp < m {
 		a.Pickup = nil

@@ -71,6 +71,11 @@ func (m *Account) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(8) {
+		if m.Displaced != nil {
+			w.Plan(1211, m.Displaced)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -110,6 +115,8 @@ func (m *Account) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Pickup.ReadWire(r)
 			r.Leave(end)
+		case 1211:
+			r.Plan(&m.Displaced)
 		default:
 			r.Skip()
 		}
@@ -131,6 +138,7 @@ func (m *Account) ClearWire() {
 	wire.Zero(&m.UnsureUntil)
 	wire.Zero(&m.Sure)
 	wire.Zero(&m.Pickup)
+	wire.Zero(&m.Displaced)
 }
 
 // WriteWire is for package wire.

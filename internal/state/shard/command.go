@@ -102,6 +102,9 @@ func (s *State) Apply(command *Command, term, index uint64) *Result {
 	if recalls && command.Level.Has(wire.Format7) {
 		s.writeInherited()
 	}
+	if !s.Level.Has(wire.Format8) && command.Level.Has(wire.Format8) { //oracle:alike only an entry of level 8 asks
+		s.forgetDisplaced()
+	}
 	if s.Level = max(s.Level, command.Level); s.Level.Has(wire.Format5) && s.OverridesApart == 0 {
 		s.OverridesApart = s.LastDay + 1
 	}
@@ -182,4 +185,13 @@ func widen(first, last *record.Day, t protocol.Instant) {
 		*first = day
 	}
 	*last = max(*last, day)
+}
+
+// forgetDisplaced makes replicas alike. Below level 8 no snapshot has displaced plans, so one that has restarted lacks some.
+func (s *State) forgetDisplaced() {
+	for _, t := range s.Transformers {
+		for i := range t.Ledger.Accounts {
+			t.Ledger.Accounts[i].Displaced = nil
+		}
+	}
 }
