@@ -132,7 +132,8 @@ func (c *Client) ForceGate(ctx context.Context, force schema.ForceGate) (schema.
 	return fetch[schema.Gate](ctx, c, post(pathOf("cluster", "force-gate"), force))
 }
 
-// Backup writes a backup of the whole cluster to w. It holds the cluster's secrets.
+// Backup writes a backup of the whole cluster to w. It holds the cluster's secrets, so it is encrypted: to the keys of the
+// BackupPolicy, or else to this client's token, which 'rebound restore --key' must then be given.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	return c.SaveBackup(ctx, func(write func(io.Writer) error) error { return write(w) })
 }

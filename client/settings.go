@@ -47,7 +47,7 @@ func (c *Client) BackupPolicy(ctx context.Context) (schema.BackupPolicy, error) 
 	return fetch[schema.BackupPolicy](ctx, c, get(pathOf("settings", "backups"), nil))
 }
 
-// SetBackupPolicy replaces them. The zero value means plain backups, on request only.
+// SetBackupPolicy replaces them. The zero value means backups on request only, which their taker's token opens.
 func (c *Client) SetBackupPolicy(ctx context.Context, policy schema.BackupPolicy) error {
 	return c.do(ctx, put(pathOf("settings", "backups"), policy))
 }

@@ -68,7 +68,7 @@ func TestRemovedAndReplacedNodesAreTurnedAway(t *testing.T) {
 
 	// A restored cluster may use any name again.
 	backup := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
-	u.check(u.admin.Backup(u.ctx, backup))
+	u.check(u.plainBackup(backup))
 	u.check(backup.Close())
 	kept.Kill()
 	replaced.Kill()

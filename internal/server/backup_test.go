@@ -8,11 +8,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"filippo.io/age"
 
+	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/cluster/backup"
 	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 type fullDisk struct{}
@@ -104,4 +107,48 @@ func TestABackupByHandIsEncryptedAndOutlivesTheLossOfEitherKey(t *testing.T) {
 	u.run(0, salvage...)
 	u.run(1, "backup", "verify", path, "--key", setup.SecretsPath(server.Dir))
 	u.run(0, "backup", "verify", path, "--key", policyKey)
+}
+
+// It is not parallel, since it changes the user's key and profile.
+func TestTheAPIsBackupOpensOnlyWithItsTakersTokenAndSaysIfItIsDamaged(t *testing.T) {
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	u := simulated(t, 1)
+	u.load()
+	var stream bytes.Buffer
+	path, token := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "token")
+	if u.check(u.admin.Backup(u.ctx, &stream)); bytes.Contains(stream.Bytes(), []byte(`"secrets"`)) {
+		t.Fatal("the keys are in the clear")
+	}
+	u.check(os.WriteFile(path, stream.Bytes(), 0o600))
+	u.check(os.WriteFile(token, []byte(must(client.LoadConfig(u.ProfilePath()))(t).Token+"\n"), 0o600))
+	u.run(1, "backup", "verify", path)
+	u.run(0, "backup", "verify", path, "--key", token)
+	t.Setenv("REBOUND_PROFILE", u.ProfilePath())
+	u.run(0, "backup", "verify", path)
+
+	for _, at := range []int{100, 1000, stream.Len() / 2, stream.Len() - 1} {
+		damaged := bytes.Clone(stream.Bytes())
+		damaged[at] ^= 1
+		u.check(os.WriteFile(path, damaged, 0o600))
+		if said := u.run(1, "backup", "verify", path); !strings.Contains(said, "damaged") {
+			t.Errorf("damage at byte %d gives: %s", at, said)
+		}
+	}
+}
+
+func TestABackupOfARestoredClusterIsDatedAfterItsSource(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	old := simulated(t, 1)
+	old.load()
+	old.vouchForClocks()
+	old.connect(old.Servers()...)
+	old.call(old.admin, smallCall("plans are in force", "f0"))
+	time.Sleep(2 * time.Second) // the log's last time is then well before the backup's
+	path := old.saveBackup()
+	old.Servers()[0].Kill()
+	u, _ := old.restoreAt(path, vacantAddress(t)) // so no device bears its time out
+	if source, next := must(backup.Verify(path))(t).Taken, must(backup.Verify(u.saveBackup()))(t).Taken; !next.After(source) {
+		t.Errorf("a backup of %v was restored, and the next is dated %v", source, next)
+	}
 }

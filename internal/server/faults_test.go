@@ -166,7 +166,7 @@ func TestARestoreKeepsTheRecordAndRaisesTheGeneration(t *testing.T) {
 	old.awaitArmed(event.ID)
 	plans := old.record(schema.RecordQuery{Event: event.ID})[schema.EntryPlan]
 	backup := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
-	old.check(old.admin.Backup(old.ctx, backup))
+	old.check(old.plainBackup(backup))
 	old.check(backup.Close())
 	lost := old.call(old.admin, smallCall("lost", "f1"))
 	old.Servers()[0].Kill()

@@ -2,12 +2,16 @@ package server_test
 
 import (
 	"bytes"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"filippo.io/age"
+
+	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/cluster/backup"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
@@ -26,11 +30,17 @@ func (u *utility) run(status int, args ...string) string {
 	return out.String()
 }
 
+// plainBackup takes one through the API, and opens it.
+func (u *utility) plainBackup(to io.Writer) error {
+	taker := backup.Credential(must(client.LoadConfig(u.ProfilePath()))(u).Token)
+	return backup.Seal(u.ctx, to, taker, func() []age.Recipient { return nil }, func(w io.Writer) error { return u.admin.Backup(u.ctx, w) })
+}
+
 func (u *utility) saveBackup() string {
 	u.Helper()
 	var data bytes.Buffer
 	path := filepath.Join(u.TempDir(), "backup")
-	u.check(u.admin.Backup(u.ctx, &data))
+	u.check(u.plainBackup(&data))
 	u.check(os.WriteFile(path, data.Bytes(), 0o600))
 	return path
 }

@@ -149,7 +149,7 @@ func TestAServerOfTheLastReleaseGetsANewDiskInMidUpgrade(t *testing.T) {
 
 func (u *utility) verifyBackupWith(program string) string {
 	backup := must(os.Create(filepath.Join(u.TempDir(), "backup")))(u)
-	u.check(errors.Join(u.admin.Backup(u.ctx, backup), backup.Close()))
+	u.check(errors.Join(u.plainBackup(backup), backup.Close()))
 	verdict, _ := exec.Command(program, "backup", "verify", backup.Name()).CombinedOutput() // a refusal is a verdict too
 	return string(verdict)
 }

@@ -92,7 +92,7 @@ func TestTheAuthorityIsReplacedWhileNodesComeAndGo(t *testing.T) {
 	u.check(u.WaitReady(u.ctx))
 	u.connect(u.Nodes()...)
 	var backup bytes.Buffer
-	u.check(u.admin.Backup(u.ctx, &backup))
+	u.check(u.plainBackup(&backup))
 	header, _, _ := bytes.Cut(backup.Bytes(), []byte("\n"))
 	if bytes.Contains(header, []byte(base64.StdEncoding.EncodeToString(oldKey))) || bytes.Equal(must(setup.LoadSecrets(absent.Dir))(t).Authority, oldKey) {
 		t.Error("a backup or a server still goes by the old key")

@@ -261,7 +261,7 @@ func TestABackupOfAnEarlierReleaseIsRestored(t *testing.T) {
 		u := beginUpgrade(t, local.Options{Servers: 1, Binary: released})
 		before := u.kept()
 		backup := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
-		u.check(errors.Join(u.admin.Backup(u.ctx, backup), backup.Close()))
+		u.check(errors.Join(u.plainBackup(backup), backup.Close()))
 		u.Servers()[0].Kill()
 
 		dir := filepath.Join(t.TempDir(), "restored")

@@ -48,7 +48,7 @@ func TestWriteFixture(t *testing.T) {
 	go followPlans(ctx, calendar, devices)
 	paths := old.payForAnEvent(devices)
 	backup := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
-	old.check(errors.Join(old.admin.Backup(ctx, backup), backup.Close()))
+	old.check(errors.Join(old.plainBackup(backup), backup.Close()))
 	old.Servers()[0].Kill()
 
 	dir := filepath.Join(t.TempDir(), "restored")
@@ -176,7 +176,7 @@ func (u *utility) saveFixture(paths []string) {
 		last.Bodies[path] = u.body(path)
 	}
 	var backup bytes.Buffer
-	u.check(u.admin.Backup(u.ctx, &backup))
+	u.check(u.plainBackup(&backup))
 	header, data := splitBackup(u, backup.Bytes())
 	header.Secrets = setup.Secrets{}
 	server.Stop()

@@ -38,6 +38,7 @@ type Contents struct {
 	Rows      int               `json:"rows"`
 	Operators []schema.Operator `json:"operators"`
 	Gateways  []string          `json:"gateways,omitempty"`
+	Workers   []string          `json:"workers,omitempty"`
 	// Scheduled events had not begun, and Cutting ones had.
 	Scheduled []schema.Event `json:"scheduled,omitempty"`
 	Cutting   []schema.Event `json:"cutting,omitempty"`
@@ -109,7 +110,7 @@ func (c *Contents) Restore(dir, path string, founders []setup.Founder, keys ...a
 
 func (c *Contents) describe(state *control.State, taken protocol.Instant) {
 	c.Taken, c.Devices, c.Operators, c.Gateways = taken.Time(), state.DeviceCount(), state.Operators(), state.Gateways()
-	c.Webhook, c.RetentionDays = state.Settings().AlarmWebhook != "", state.RetentionInForce()
+	c.Workers, c.Webhook, c.RetentionDays = state.Workers(), state.Settings().AlarmWebhook != "", state.RetentionInForce()
 	if zone, err := localtime.Zone(state.Settings().TimeZone); err == nil {
 		c.Taken = c.Taken.In(zone)
 	}

@@ -39,18 +39,25 @@ func Encrypt(to io.Writer, recipients []age.Recipient, write func(io.Writer) err
 	return encrypted.Close()
 }
 
-// Seal copies write's backup. Unless the cluster has encrypted it already, it calls recipients and encrypts it to those.
-func Seal(ctx context.Context, to io.Writer, recipients func() []age.Recipient, write func(io.Writer) error) error {
+// Seal copies write's backup, which was taken with a credential. Unless that is encrypted to the keys of a policy,
+// it calls recipients and encrypts it to those instead.
+func Seal(ctx context.Context, to io.Writer, taker Credential, recipients func() []age.Recipient, write func(io.Writer) error) error {
 	return relay(ctx, write, func(from io.Reader) error {
 		backup := bufio.NewReader(from)
 		if _, err := backup.Peek(1); err != nil {
 			return err
 		}
-		var keys []age.Recipient
-		if !setup.Encrypted(backup) {
-			keys = recipients()
+		if start, _ := backup.Peek(len(credentialStart)); string(start) == credentialStart {
+			plain, err := age.Decrypt(backup, taker)
+			if err != nil {
+				return err
+			}
+			return Encrypt(to, recipients(), copying(plain))
 		}
-		return Encrypt(to, keys, copying(backup))
+		if setup.Encrypted(backup) {
+			return copying(backup)(to)
+		}
+		return Encrypt(to, recipients(), copying(backup)) // a server that has yet to be upgraded sends it plain
 	})
 }
 
@@ -65,7 +72,11 @@ func copying(from io.Reader) func(io.Writer) error {
 // It is both an age recipient and an identity, so whoever took a backup can open it with what they took it with.
 type Credential []byte
 
-const credentialStanza = "rebound-credential"
+const (
+	credentialStanza = "rebound-credential"
+	// credentialStart begins a backup whose first recipient is a Credential.
+	credentialStart = "age-encryption.org/v1\n-> " + credentialStanza
+)
 
 func (c Credential) cipher() (cipher.AEAD, error) {
 	if len(c) == 0 {

@@ -277,13 +277,19 @@ func (h *Host) MachineTime() time.Time {
 	return h.with.Keeper.MachineTime()
 }
 
-// Witnessed is the time less any part that nothing speaks for. Backups are dated by it, since a restore trusts their dates.
-func (h *Host) Witnessed() protocol.Instant { return h.Clock.Now().Add(-h.Unwitnessed()) }
-
-// WitnessedMachineTime is to Witnessed as MachineTime is to Clock's time.
-func (h *Host) WitnessedMachineTime() time.Time {
+// BackupDate is the time less any part that nothing speaks for, since a restore trusts it. It is given as MachineTime and Clock would.
+// source is the date of the backup that the cluster was restored from, if any. This server has been started since, so that much is known.
+func (h *Host) BackupDate(source time.Time) (time.Time, protocol.Instant) {
+	now := h.MachineTime()
 	if h.with.Keeper == nil || h.Unwitnessed() == 0 {
-		return h.MachineTime()
+		return now, h.Clock.Now()
 	}
-	return h.with.Keeper.PassedMachineTime()
+	doubted := now.Sub(h.with.Keeper.PassedMachineTime())
+	doubted = max(0, min(doubted, now.Sub(source.Add(h.Elapsed()-h.startedAt))))
+	return now.Add(-doubted), h.Clock.Now().Add(-h.with.Pace.Scaled(doubted))
+}
+
+// AwaitsWitnesses reports whether this server has just started, and devices may yet bear its time out.
+func (h *Host) AwaitsWitnesses() bool {
+	return h.wary() && h.with.Pace.Scaled(h.Elapsed()-h.startedAt) < 10*protocol.OneMinute
 }

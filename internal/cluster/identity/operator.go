@@ -11,14 +11,17 @@ import (
 // TokenHash is what a cluster stores of an operator's token, and looks it up by.
 type TokenHash [sha256.Size]byte
 
+// TokenPrefix begins every token.
+const TokenPrefix = "rbt_"
+
 // NewToken generates an operator's bearer token. Its prefix lets secret scanners spot a leak.
-func NewToken() string { return "rbt_" + rand.Text() }
+func NewToken() string { return TokenPrefix + rand.Text() }
 
 // DeriveToken returns a token that only the holder of another can work out again, even if the nonce is known.
 func DeriveToken(from, nonce string) string {
 	mac := hmac.New(sha256.New, []byte(from))
 	mac.Write([]byte(nonce))
-	return "rbt_" + base32.StdEncoding.EncodeToString(mac.Sum(nil))[:26]
+	return TokenPrefix + base32.StdEncoding.EncodeToString(mac.Sum(nil))[:26]
 }
 
 type tokenKey struct{}

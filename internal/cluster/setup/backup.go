@@ -23,7 +23,7 @@ const (
 	backupMagic    = "rebound backup 1"
 	encryptedMagic = "age-encryption.org/"
 	maxHeaderBytes = 64 << 10
-	giveKey        = "give the file of its secret key with --key, or for one taken by hand, the profile or secrets.json that it was taken with"
+	giveKey        = "give the file of its secret key with --key, or for one taken by hand, the profile, token or secrets.json that it was taken with"
 )
 
 // BackupHeader is the first line of a backup. The replicated data follows it.
@@ -72,6 +72,8 @@ func OpenBackup(path string, keys ...age.Identity) (header BackupHeader, data *B
 	}
 	line, err := rest.ReadSlice('\n')
 	switch {
+	case err != nil && err != io.EOF && !errors.Is(err, bufio.ErrBufferFull): //nolint:errorlint // age wraps the io.EOF of a backup that was cut short
+		err = fmt.Errorf("%s: the backup is damaged (%w); use another copy of it, or an earlier backup", path, err)
 	case !bytes.Contains(line, []byte(backupMagic)) && !bytes.Contains(line, []byte(`"secrets"`)):
 		err = fmt.Errorf("%s is not a backup from 'rebound cluster backup'", path)
 	case err != nil || decodeJSON(line, &header) != nil || header.Magic != backupMagic || !header.Checksum.admits(header.sum()) || !header.Secrets.sound():

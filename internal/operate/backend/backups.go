@@ -12,6 +12,7 @@ import (
 	"filippo.io/age"
 
 	"northmere.example/rebound/internal/cluster/backup"
+	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
@@ -53,23 +54,27 @@ func (b *Backend) SetBackupPolicy(ctx context.Context, by string, policy schema.
 // writeBackup writes one that is not encrypted.
 func (b *Backend) writeBackup(ctx context.Context, to io.Writer) error {
 	secrets, _ := b.PresentSecrets()
-	if err := setup.WriteBackupHeader(to, setup.BackupHeader{Cluster: b.Config.Cluster, Secrets: secrets, Taken: b.Host.WitnessedMachineTime().UTC()}); err != nil {
+	taken, _ := b.Host.BackupDate(b.Secrets.BackupTaken)
+	if err := setup.WriteBackupHeader(to, setup.BackupHeader{Cluster: b.Config.Cluster, Secrets: secrets, Taken: taken.UTC()}); err != nil {
 		return err
 	}
 	return b.Server.Node.Backup(ctx, to)
 }
 
-// sendBackup writes one as the policy has it. A plain one holds the keys to everything, so it is only for admins.
+// sendBackup writes one as the policy has it. With no policy, the caller's token opens it. It holds the keys to everything, so that is only for admins.
 func (b *Backend) sendBackup(ctx context.Context, to io.Writer) error {
 	recipients, err := read(ctx, b, func(s *control.State) ([]age.Recipient, error) {
 		holder, _ := s.Authenticate(b.authority(ctx), b.Host.Clock.Now()) // read has checked it
 		if holder.Role == schema.RoleBackup && len(s.BackupPolicy().Recipients) == 0 {
-			return nil, schema.Errorf(schema.Forbidden, "the role backup gets only encrypted backups; an admin must first run 'rebound backup policy --recipient KEY'")
+			return nil, schema.Errorf(schema.Forbidden, "the role backup gets only backups that it cannot open; an admin must first run 'rebound backup policy --recipient KEY'")
 		}
 		return recipientsOf(s.BackupPolicy())
 	})
 	if err != nil {
 		return err
+	}
+	if len(recipients) == 0 {
+		recipients = []age.Recipient{backup.Credential(identity.TokenOf(ctx))}
 	}
 	return backup.Encrypt(to, recipients, func(w io.Writer) error { return b.writeBackup(ctx, w) })
 }
@@ -85,7 +90,8 @@ func (b *Backend) TakeBackups(ctx context.Context) {
 		if len(unrecorded) > 0 && policy.Last != nil && policy.Last.Taken.After(unrecorded[0].Taken.Time()) {
 			unrecorded = nil // another leader has taken one since
 		}
-		waits := policy.Last != nil && b.Host.Witnessed().Time().Sub(policy.Last.Taken).Abs() < time.Duration(policy.EveryHours)*time.Hour ||
+		_, now := b.Host.BackupDate(b.Secrets.BackupTaken)
+		waits := b.Host.AwaitsWitnesses() || policy.Last != nil && now.Time().Sub(policy.Last.Taken).Abs() < time.Duration(policy.EveryHours)*time.Hour ||
 			failedUnder == policy.Version && time.Since(failedAt) < backupRetry
 		if len(unrecorded) == 0 && policy.EveryHours != 0 && !waits {
 			if unrecorded, failure = b.takeBackup(ctx, policy); failure != nil {
@@ -103,13 +109,14 @@ func (b *Backend) TakeBackups(ctx context.Context) {
 
 // takeBackup returns what to record: that one was saved, that something failed, or first the one and then the other.
 func (b *Backend) takeBackup(ctx context.Context, policy schema.BackupPolicy) (outcomes []*control.TookBackup, _ error) {
-	saved := control.TookBackup{Taken: b.Host.Witnessed(), Server: b.Config.Name, Policy: policy.Version}
+	named, taken := b.Host.BackupDate(b.Secrets.BackupTaken)
+	saved := control.TookBackup{Taken: taken, Server: b.Config.Name, Policy: policy.Version}
 	failed := saved
 	dir, unknown := filepath.Abs(setup.BackupsDir(b.Dir))
 	recipients, err := recipientsOf(policy)
 	if err = cmp.Or(err, unknown); err == nil {
 		shelf := backup.Shelf{Dir: dir, Server: b.Config.Name, Store: setup.StoreDir(b.Dir), Spare: b.DiskWarning()}
-		saved.Path, saved.Bytes, err = shelf.Shelve(ctx, policy.Keep, b.Host.WitnessedMachineTime(), recipients, func(w io.Writer) error { return b.writeBackup(ctx, w) })
+		saved.Path, saved.Bytes, err = shelf.Shelve(ctx, policy.Keep, named, recipients, func(w io.Writer) error { return b.writeBackup(ctx, w) })
 	}
 	if saved.Path != "" {
 		outcomes = append(outcomes, &saved)

@@ -32,11 +32,10 @@ func newTakeBackupCommand() *cobra.Command {
 	command := &cobra.Command{Use: "backup FILE", Short: "Save an encrypted backup"}
 	seal := newSealer(command)
 	return remote(command, func(s *session, args []string) error {
-		recipients := func() []age.Recipient {
-			return seal.recipients(backup.Credential(s.config.Token), profilePath(s.command))
-		}
+		taker := backup.Credential(s.config.Token)
+		recipients := func() []age.Recipient { return seal.recipients(taker, profilePath(s.command)) }
 		err := s.SaveBackup(s.ctx, func(write func(io.Writer) error) error {
-			return saveWhole(args[0], func(w io.Writer) error { return backup.Seal(s.ctx, w, recipients, write) })
+			return saveWhole(args[0], func(w io.Writer) error { return backup.Seal(s.ctx, w, taker, recipients, write) })
 		})
 		if err != nil {
 			return err
@@ -162,6 +161,7 @@ func writeContents(p page, c backup.Contents) {
 		p.row("Access", fmt.Sprintf("%s (%s)", operator.Name, operator.Role))
 	}
 	p.row("Gateways", cmp.Or(strings.Join(c.Gateways, ", "), "none"))
+	p.row("Workers", cmp.Or(strings.Join(c.Workers, ", "), "none"))
 	span := func(e schema.Event) string {
 		return fmt.Sprintf("%s, %s to %s", eventTitle(e), e.Call.Start.In(c.Taken.Location()).Format("Mon 2 Jan 15:04"), e.End.In(c.Taken.Location()).Format("15:04 MST"))
 	}
@@ -176,7 +176,8 @@ func writeContents(p page, c backup.Contents) {
 func writeChores(p page, c backup.Contents) {
 	p.line("Once it runs:")
 	p.line("  Those under Access have their tokens again, but for %s, who has a new one. Remove any who have left since.", control.FirstAdmin)
-	p.line("  Repeat the imports, the revocations of devices and the removals of gateways made since the backup.")
+	p.line("  The gateways and workers that are named above have access again. Repeat the removals of gateways and workers made since the backup.")
+	p.line("  Repeat the imports and the revocations of devices, too.")
 	p.line("  Statements issued since the backup are lost, and the keys are the backup's. The webhook for residents' notices is off.")
 	if len(c.Cutting) > 0 {
 		p.line("  An event that had begun goes on. Cancel it again if it was cancelled since.")

@@ -15,6 +15,7 @@ import (
 
 	"northmere.example/rebound/internal/base/durable"
 	"northmere.example/rebound/internal/cluster/backup"
+	"northmere.example/rebound/internal/cluster/identity"
 )
 
 // sealer encrypts a backup that is taken by hand, where the cluster's policy names no key.
@@ -119,24 +120,29 @@ func makeBackupKey(path string) (string, error) {
 
 // keyFlag adds --key, and returns what reads it.
 func keyFlag(command *cobra.Command) func() ([]age.Identity, error) {
-	path := command.Flags().String("key", "", "the `file` that opens the backup: a secret key, or the profile or secrets.json with which it was taken (default: this user's own key)")
+	path := command.Flags().String("key", "", "the `file` that opens the backup: a secret key, or the profile, token or secrets.json with which it was taken (default: this user's own key and profile)")
 	return func() ([]age.Identity, error) {
 		if *path != "" {
 			return readKeys(*path)
 		}
-		var keys []age.Identity
-		if own, err := ownKeyPath(); err == nil {
-			keys, _ = readKeys(own) // a plain backup needs none, and an encrypted one says that it does
+		// A plain backup needs none, and an encrypted one says that it does.
+		keys, _ := readKeys(ownProfilePath())
+		if path, err := ownKeyPath(); err == nil {
+			own, _ := readKeys(path)
+			keys = append(keys, own...)
 		}
 		return keys, nil
 	}
 }
 
-// readKeys reads secret keys, or the credential in a profile or in a server's secrets.json.
+// readKeys reads secret keys, or the credential in a token's file, a profile or a server's secrets.json.
 func readKeys(path string) ([]age.Identity, error) {
 	text, err := readText(path, "")
 	if err != nil {
 		return nil, err
+	}
+	if strings.HasPrefix(text, identity.TokenPrefix) {
+		return []age.Identity{backup.Credential(strings.TrimSpace(text))}, nil
 	}
 	var holder struct {
 		Token   string `json:"token"`

@@ -146,8 +146,10 @@ func required(command *cobra.Command, flags ...string) *cobra.Command {
 }
 
 func profilePath(command *cobra.Command) string {
-	return cmp.Or(command.Flags().Lookup("profile").Value.String(), os.Getenv("REBOUND_PROFILE"), defaultProfile)
+	return cmp.Or(command.Flags().Lookup("profile").Value.String(), ownProfilePath())
 }
+
+func ownProfilePath() string { return cmp.Or(os.Getenv("REBOUND_PROFILE"), defaultProfile) }
 
 func connect(command *cobra.Command) (*session, error) {
 	flags, path := command.Flags(), profilePath(command)

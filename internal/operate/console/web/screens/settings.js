@@ -99,7 +99,7 @@ function backupsPanel(old) {
     h('div.pair', {}, input('Every so many hours', 'hours', old.every_hours, { type: 'number', placeholder: 'never' }), input('How many to keep', 'keep', old.keep, { type: 'number', placeholder: 14 }))];
   return panel('Backups',
     editor('backups', 'Backups', old.version, fields, ({ keys, hours, keep }) => [
-      linesOf(keys).length ? 'Every backup from now on can be restored only with the secret half of one of these keys.' : 'The cluster will not encrypt backups, though they hold its keys. The command line encrypts those that it takes.',
+      linesOf(keys).length ? 'Every backup from now on can be restored only with the secret half of one of these keys.' : 'Each backup will be encrypted only to the token or the key of whoever takes it.',
       { recipients: linesOf(keys), every_hours: Number(hours), keep: Number(keep) }]),
     facts({
       'Encrypted to': old.recipients?.map(key => h('div', {}, key)) ?? 'nobody',
