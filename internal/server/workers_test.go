@@ -1,15 +1,18 @@
 package server_test
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
@@ -104,7 +107,10 @@ func TestAWorkerRunsOnThroughARestore(t *testing.T) {
 	old.check(old.admin.MoveShards(old.ctx, schema.ShardMove{Shards: []int{1}, To: "server1"}))
 	lost := must(old.admin.Cluster(old.ctx))(old).Shards[0]
 	old.Servers()[0].Kill()
-	u, _ := old.restoreAt(path, old.Servers()[0].Peer)
+	u, said := old.restoreAt(path, old.Servers()[0].Peer)
+	if !strings.Contains(said, "worker1") || !strings.Contains(said, "removals of gateways and workers") {
+		t.Errorf("the restore does not say which workers have access again:\n%s", said)
+	}
 	u.eventually("the worker owns shard 1 of the restored cluster", func() bool { return u.owners()[0] == "worker1" })
 	if now := must(u.admin.Cluster(u.ctx))(u).Shards[0]; now.Epoch <= lost.Epoch {
 		t.Errorf("epoch %d follows %d", now.Epoch, lost.Epoch)
@@ -116,8 +122,26 @@ func TestWorkersFollowARotationOfTheAuthority(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	u := withWorkers(t, 1, 1)
-	u.check(u.admin.RotateKey(u.ctx, schema.KeyStep{Key: schema.KeyAuthority, Step: schema.StepBegin}))
-	u.eventually("the worker trusts the new authority", func() bool { return len(must(u.admin.Keys(u.ctx))(u).NodesBehind) == 0 })
+	old := must(tls.Dial("tcp", u.Workers()[0].Peer, must(identity.Load(u.Servers()[0].Dir))(u).DialWorkersTLS()))(u)
+	defer old.Close()
+	answers := bufio.NewReader(old)
+	answered := func() bool {
+		_, _ = io.WriteString(old, "GET / HTTP/1.1\r\nHost: worker\r\n\r\n") // a failure shows in the read
+		response, err := http.ReadResponse(answers, nil)
+		return err == nil && response.Body.Close() == nil
+	}
+	for _, step := range []string{schema.StepBegin, schema.StepSwitch, schema.StepFinish} {
+		if !answered() {
+			t.Fatalf("a connection of the old authority's is broken before %s", step)
+		}
+		u.run(0, "cluster", "rotate", "authority", step, "--yes", "--profile", u.ProfilePath())
+		u.Profile = must(client.LoadConfig(u.ProfilePath()))(u)
+		u.admin = u.via(u.Servers()...)
+		u.eventually("the worker follows", func() bool { return len(must(u.admin.Keys(u.ctx))(u).NodesBehind) == 0 })
+	}
+	if answered() {
+		t.Error("the worker still answers a connection that the old authority let in")
+	}
 	if cluster := must(u.admin.Cluster(u.ctx))(u); len(cluster.Gateways) > 0 {
 		t.Errorf("the gateways are %v", cluster.Gateways)
 	}
@@ -139,5 +163,47 @@ func TestAWorkersCertificateOpensNoneOfTheServersCalls(t *testing.T) {
 	if conn, err := tls.Dial("tcp", worker.Relay, must(identity.Load(u.Servers()[0].Dir))(u).DialTLS()); err == nil {
 		conn.Close()
 		t.Error("a worker passed for a server")
+	}
+}
+
+func TestAWorkersDrainIsRecordedAndGuardedLikeAServers(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	u := withWorkers(t, 1, 1)
+	worker, sent := u.Workers()[0], time.Now()
+	time.Sleep(300 * time.Millisecond) // more than a request takes to arrive
+	drain := func() error { return u.admin.WithRequestID("drain").DrainMember(u.ctx, worker.Name, true) }
+	u.check(drain())
+	u.expect(schema.Conflict, u.admin.FirstSent(sent).DrainMember(u.ctx, worker.Name, false))
+	u.check(u.admin.DrainMember(u.ctx, worker.Name, false))
+	u.awaitOwning(worker)
+	if u.check(drain()); must(u.admin.Cluster(u.ctx))(u).Workers[0].Draining {
+		t.Error("a repeated drain undid the resume")
+	}
+	var details []string
+	u.check(u.admin.Record(u.ctx, schema.RecordQuery{}, func(e schema.Entry) error {
+		details = append(details, e.Action.Detail)
+		return nil
+	}))
+	if !slices.Contains(details, "asked to drain worker worker1") || !slices.Contains(details, "asked to resume worker worker1") {
+		t.Errorf("the record has %q", details)
+	}
+}
+
+func TestALateReadingUndoesNoCorrectionThatAnEarlierOwnerTook(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	u := withWorkers(t, 1, 2)
+	reading := func(kW float64) []schema.MeterReading {
+		return []schema.MeterReading{{Transformer: "f0-t0", End: evening, IntervalS: 60, LoadKW: kW}}
+	}
+	sent := time.Now()
+	time.Sleep(300 * time.Millisecond)
+	must(u.admin.FeedMeters(u.ctx, reading(52)))(u)
+	for _, heir := range []string{"worker1", "worker2", "server1"} {
+		u.check(u.admin.MoveShards(u.ctx, schema.ShardMove{To: heir}))
+		if late := must(u.admin.FirstSent(sent).FeedMeters(u.ctx, reading(12)))(u); !strings.Contains(fmt.Sprint(late), "overtaken") {
+			t.Errorf("%s answered %+v", heir, late)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -15,7 +16,7 @@ import (
 const (
 	// moveRest is the least time from one change of lease to a move that only evens the load.
 	moveRest = 250 * time.Millisecond
-	// startLimit is how long a worker may take to begin an owner. It is then given no shard for as long.
+	// startLimit is how long a worker may take to begin an owner.
 	startLimit = time.Minute
 )
 
@@ -122,10 +123,28 @@ func (c *census) starting(id grid.Shard, t *tenure) bool {
 	return t.holder.Worker != "" && (int(id) > len(owning) || owning[id-1] != t.epoch)
 }
 
-// failedToStart reports whether a worker has had its time to begin an owner, and was never seen to. One that has given a shard
-// back, as when no leader confirmed the lease, is as good as any other. A server that took its place would only be slower still.
+// failedToStart reports whether a worker's lease is over, though it had time for an owner and was never seen with one. One that has given a shard
+// back, as when no leader confirmed the lease, is as good as any other. So is one that is slow with the rest: a server would be slower still.
 func (c *census) failedToStart(g *Shard, t *tenure) bool {
-	return c.starting(g.id, t) && c.now-t.since > startLimit && g.begun.Load() != t.epoch
+	lasted, over := c.now-t.since, g.tenure.Load().epoch != t.epoch || c.lapsed(g, t)
+	return t.holder.Worker != "" && g.begun.Load() != t.epoch && over && lasted >= workerExpiry && (!c.overloaded || lasted > startLimit) && c.hindrance(t.holder.Worker) == ""
+}
+
+// shunFailedStarts keeps every shard from such a worker for a while. Each server sees the lease end, so the leaders of other shards do so too.
+func (c *census) shunFailedStarts() {
+	for _, g := range c.host.shards {
+		now := g.tenure.Load()
+		t := cmp.Or(g.watched, now)
+		if g.watched = now; t.epoch == g.blamed || !c.failedToStart(g, t) {
+			continue
+		}
+		g.blamed = t.epoch
+		c.host.workers.update(t.holder.Worker, func(s *sighted) {
+			s.noteFailure(c.now)
+			s.shunned = c.now + max(s.probation, min(c.now-t.since, startLimit))
+			c.sighted[t.holder.Worker] = *s
+		})
+	}
 }
 
 // heirs returns, by shard less one, the worker that each should go to now, if any.

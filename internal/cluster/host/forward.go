@@ -56,6 +56,9 @@ type call struct {
 	Visit   bool   `wire:"3506,since7"`
 	// Save asks a server for its rows of some saved models. From a worker, it asks for any server's.
 	Save *save `wire:"3510,since8"`
+	// Taken tells a server which readings an owner has taken, and Recall asks for all that it knows of.
+	Taken  *takenNotes `wire:"3511,since8"`
+	Recall bool        `wire:"3512,since8"`
 }
 
 // answer is the reply to a call.
@@ -77,6 +80,7 @@ type answer struct {
 	Copy     *shardCopy    `wire:"3502,since7"`
 	Entries  []fedEntry    `wire:"3503,since7"`
 	Saved    *savedModels  `wire:"3510,since8"`
+	Taken    *takenNotes   `wire:"3511,since8"`
 }
 
 // Submit commits a control command, on whichever server leads, and repeats it through a change of leader.
@@ -260,6 +264,10 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 		a.Description = h.describe()
 	case c.Loan != nil && c.Loan.Patch != nil:
 		g.loans.take(c.Loan)
+	case c.Taken != nil:
+		g.taken.hear(c.Taken, h.Elapsed())
+	case c.Recall:
+		a.Taken = g.taken.tell(h.Elapsed())
 	case !h.Ready():
 		err = errNotReady
 	case c.Request != nil:

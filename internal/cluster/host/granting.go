@@ -31,6 +31,7 @@ func (h *Host) keepLeases(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		changed, c := h.Node.Changed(), h.newCensus()
+		c.shunFailedStarts()
 		heirs := c.heirs()
 		for i, g := range h.shards {
 			switch t := g.tenure.Load(); {
@@ -58,8 +59,6 @@ func (g *Shard) reviewLease(ctx context.Context, t *tenure, c *census, heir stri
 		assign("")
 	case t.holder == shard.Holder{} && (h.control.anyWorkers.Load() || len(c.sighted) > 0) && c.now-h.startedAt < leaseLasts:
 		// The cluster has gone back in its history. A worker from before may still send plans that were lost, until its lease runs out.
-	case c.failedToStart(g, t) && c.sighted[t.holder.Worker].shunned < c.now && c.sighted[t.holder.Worker].said.Run != 0:
-		h.workers.update(t.holder.Worker, func(s *sighted) { s.shunned = c.now + startLimit }) // the next look finds another heir
 	case c.lapsed(g, t), heir != "":
 		assign(heir)
 	case elsewhere && c.now-t.ledSince >= handBackAfter && memberOf(c.status, t.holder.Server).Fit:
@@ -124,12 +123,13 @@ func (g *Shard) give(ctx context.Context, worker string) error {
 }
 
 // AwaitRelief waits until a server that has handed its groups over, or a worker that is drained, has lost its leases.
+// It waits no longer for a worker that has been resumed.
 func (h *Host) AwaitRelief(ctx context.Context, server replica.ServerID, worker string) error {
 	holds := func(g *Shard) bool {
 		holder := g.tenure.Load().holder
 		return holder.Server == server && holder.Worker == worker && (worker != "" || h.Node.Leader(replica.GroupID(g.id)) != server)
 	}
-	for slices.ContainsFunc(h.shards, holds) {
+	for slices.ContainsFunc(h.shards, holds) && (worker == "" || slices.Contains(*h.control.draining.Load(), worker)) {
 		if !h.pause(ctx, retryPause, nil) {
 			return ctx.Err()
 		}

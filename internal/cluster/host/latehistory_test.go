@@ -44,7 +44,8 @@ func TestALateHistoryLosesOnlyTheValuesThatALaterOneGave(t *testing.T) {
 		c.lose(&want)
 		want.Overtaken = c.later.Load != nil
 		request := owner.Request{History: given}
-		for _, unused := range taken.sift(&request, sending{RequestID: "earlier", Age: time.Minute}, time.Hour+time.Second) {
+		listed, _ := taken.sift(&request, sending{RequestID: "earlier", Age: time.Minute}, time.Hour+time.Second)
+		for _, unused := range listed {
 			counted += unused.Readings
 		}
 		if !reflect.DeepEqual(request.History, []grid.History{want}) || counted != c.counted {

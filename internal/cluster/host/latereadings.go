@@ -2,9 +2,11 @@ package host
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"northmere.example/rebound/internal/cluster/replica"
@@ -16,6 +18,7 @@ import (
 
 // Meter readings and history go to their owners, past the control group, so no stamp guards them. Instead each carries its
 // request's age, and is left out if the owner has taken readings of the same time from a request that was sent later.
+// sharedreadings.go carries that from one owner to the next.
 
 const (
 	// feedsRemembered outlasts the slowest upload, and requestsToldApart bounds what is kept of one series.
@@ -63,15 +66,19 @@ func (p period) overlaps(other period) bool {
 	return 2*min(p.until, other.until).Sub(max(p.from, other.from)) > min(p.until.Sub(p.from), other.until.Sub(other.from))
 }
 
-// takenReadings is what this server's owners of one shard have lately been given.
+// takenReadings is what the owners of one shard have lately been given, as far as this node knows.
 type takenReadings struct {
 	mu     sync.Mutex
 	series map[source][]takenSeries
 	swept  time.Duration
+	// touched has the series that the request in hand has given.
+	touched []source
+	// recalled is the last epoch for which the servers have been asked.
+	recalled atomic.Uint64
 }
 
-// sift takes the late readings out of a request, and says which they were.
-func (t *takenReadings) sift(request *owner.Request, sent sending, now time.Duration) (late []schema.Unused) {
+// sift takes the late readings out of a request, and says which they were, and what it has taken.
+func (t *takenReadings) sift(request *owner.Request, sent sending, now time.Duration) (late []schema.Unused, taken []takenNote) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.sweep(now)
@@ -107,7 +114,13 @@ func (t *takenReadings) sift(request *owner.Request, sent sending, now time.Dura
 		street, always := &request.Houses[i], period{0, protocol.Instant(protocol.Hour)}
 		street.Overtaken = !t.take(source{street.Transformer, houseLoad, ""}, always, by)
 	}
-	return late
+	for _, of := range t.touched {
+		if i := slices.IndexFunc(t.series[of], func(s takenSeries) bool { return s.origin == by }); i >= 0 {
+			taken = append(taken, t.series[of][i].asNote(of, now))
+		}
+	}
+	t.touched = nil
+	return late, taken
 }
 
 // sweep forgets the series that have had no request lately, since each device has some.
@@ -127,6 +140,9 @@ func (h *Host) Feed(ctx context.Context, id grid.Shard, requestID string, reques
 	if !known || request.DryRun {
 		return h.Ask(ctx, id, request)
 	}
+	if requestID == "" { // or its own first attempt could overtake it
+		requestID = fmt.Sprint(h.Node.ID(), h.control.index.Load(), int64(h.Elapsed()), h.control.unnamed.Add(1))
+	}
 	err = h.withLeader(ctx, replica.GroupID(id), func(ctx context.Context, leader replica.ServerID) error {
 		if err := h.checkFresh(arrived.at); err != nil {
 			return err
@@ -139,13 +155,16 @@ func (h *Host) Feed(ctx context.Context, id grid.Shard, requestID string, reques
 }
 
 func (g *Shard) feed(ctx context.Context, request owner.Request, sent sending) (*owner.Reply, error) {
-	late := g.taken.sift(&request, sent, g.host.Elapsed())
+	h, arrived := g.host, g.host.Elapsed()
+	g.recallTaken(ctx, arrived-sent.Age)
+	late, taken := g.taken.sift(&request, sent, arrived)
 	if len(request.Readings)+len(request.History)+len(request.Houses) == 0 {
 		return &owner.Reply{Unused: late}, nil
 	}
 	reply, err := g.request(ctx, request)
 	if err == nil {
 		reply.Unused = append(reply.Unused, late...)
+		h.tellServers(&call{Shard: g.id, Taken: &takenNotes{Notes: taken, Age: h.Elapsed() - arrived}})
 	}
 	return reply, err
 }

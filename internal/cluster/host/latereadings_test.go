@@ -36,7 +36,7 @@ func TestOnlyReadingsThatALaterRequestGaveAreLeftOut(t *testing.T) {
 	} {
 		var taken takenReadings
 		taken.sift(&c.later, sending{RequestID: "later"}, time.Hour)
-		unused := taken.sift(&c.earlier, sending{RequestID: c.id, Age: 2 * time.Second}, time.Hour+time.Second)
+		unused, _ := taken.sift(&c.earlier, sending{RequestID: c.id, Age: 2 * time.Second}, time.Hour+time.Second)
 		if left := len(c.earlier.Readings) + len(c.earlier.History); (len(unused) == 1) != c.late || (left == 0) != c.late {
 			t.Errorf("%s: %d are left, and %v unused", name, left, unused)
 		}

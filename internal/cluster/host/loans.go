@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/decide/owner"
 )
 
@@ -42,15 +43,26 @@ func (g *Shard) ForgetLoans() {
 
 // lend gives a loan to every server in reach. One that misses it has the last lasting save.
 func (g *Shard) lend(loan *owner.Loan) {
-	h := g.host
 	g.loans.take(loan)
+	g.host.tellServers(&call{Shard: g.id, Loan: loan})
+}
+
+// tellServers makes a call to every other server in reach, and waits for none.
+func (h *Host) tellServers(c *call) {
+	for _, id := range h.otherServers() {
+		h.Go(func() {
+			ctx, cancel := h.WithTimeout(context.Background(), lendTimeout)
+			defer cancel()
+			_, _ = h.call(ctx, id, c)
+		})
+	}
+}
+
+func (h *Host) otherServers() (inReach []replica.ServerID) {
 	for _, m := range h.Node.Status().Members {
 		if m.Reachable && m.ID != h.Node.ID() {
-			h.Go(func() {
-				ctx, cancel := h.WithTimeout(context.Background(), lendTimeout)
-				defer cancel()
-				_, _ = h.call(ctx, m.ID, &call{Shard: g.id, Loan: loan})
-			})
+			inReach = append(inReach, m.ID)
 		}
 	}
+	return inReach
 }

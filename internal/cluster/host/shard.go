@@ -46,6 +46,9 @@ type Shard struct {
 	// begun is the last epoch in which the holder was seen to have an owner.
 	begun   atomic.Uint64
 	tending atomic.Bool
+	// watched is the tenure that keepLeases last saw, and blamed the last epoch that it held against a worker.
+	watched *tenure
+	blamed  uint64
 	tail    tail
 	// settling means that an entry is on its way which must precede any owner.
 	settling bool

@@ -38,10 +38,15 @@ func (s *takenSeries) add(p period) {
 
 // take notes that a request has given an interval of a series, unless a later one has given it.
 func (t *takenReadings) take(of source, p period, by origin) bool {
-	known := t.series[of]
-	if slices.ContainsFunc(known, func(other takenSeries) bool { return other.overtakes(by) && other.covers(p) }) {
+	if slices.ContainsFunc(t.series[of], func(other takenSeries) bool { return other.overtakes(by) && other.covers(p) }) {
 		return false
 	}
+	t.note(of, p, by)
+	return true
+}
+
+func (t *takenReadings) note(of source, p period, by origin) {
+	known := t.series[of]
 	own := slices.IndexFunc(known, func(other takenSeries) bool { return other.origin == by })
 	if own < 0 {
 		known = slices.DeleteFunc(known, func(other takenSeries) bool { return by.sent-other.sent > feedsRemembered })
@@ -53,10 +58,9 @@ func (t *takenReadings) take(of source, p period, by origin) bool {
 		if t.series == nil {
 			t.series = map[source][]takenSeries{}
 		}
-		t.series[of] = known
+		t.series[of], t.touched = known, append(t.touched, of)
 	}
 	known[own].add(p)
-	return true
 }
 
 // joinNearest lets the later of the two requests that were sent nearest in time stand for both. Nothing is forgotten, so no

@@ -27,6 +27,8 @@ func WireMessages() []wire.Message {
 		new(savedModels),
 		new(sending),
 		new(shardCopy),
+		new(takenNote),
+		new(takenNotes),
 		new(tokenVerdict),
 		new(workerReport),
 	}
@@ -464,6 +466,13 @@ func (m *answer) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(8) {
+		if m.Taken != nil {
+			at := w.Begin(3511)
+			m.Taken.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -539,6 +548,11 @@ func (m *answer) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Saved.ReadWire(r)
 			r.Leave(end)
+		case 3511:
+			wire.New(&m.Taken)
+			end := r.Enter()
+			m.Taken.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -562,6 +576,7 @@ func (m *answer) ClearWire() {
 	wire.Zero(&m.Copy)
 	wire.Zero(&m.Entries)
 	wire.Zero(&m.Saved)
+	wire.Zero(&m.Taken)
 }
 
 // WriteWire is for package wire.
@@ -657,6 +672,18 @@ func (m *call) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(8) {
+		if m.Taken != nil {
+			at := w.Begin(3511)
+			m.Taken.WriteWire(w)
+			w.End(at)
+		}
+	}
+	if w.Has(8) {
+		if m.Recall {
+			w.Bool(3512, bool(m.Recall))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -726,6 +753,13 @@ func (m *call) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Save.ReadWire(r)
 			r.Leave(end)
+		case 3511:
+			wire.New(&m.Taken)
+			end := r.Enter()
+			m.Taken.ReadWire(r)
+			r.Leave(end)
+		case 3512:
+			wire.ReadBool(r, &m.Recall)
 		default:
 			r.Skip()
 		}
@@ -753,6 +787,8 @@ func (m *call) ClearWire() {
 	wire.Zero(&m.CheckIn)
 	wire.Zero(&m.Visit)
 	wire.Zero(&m.Save)
+	wire.Zero(&m.Taken)
+	wire.Zero(&m.Recall)
 }
 
 // WriteWire is for package wire.
@@ -1182,6 +1218,118 @@ func (m *shardCopy) ClearWire() {
 	wire.Zero(&m.State)
 	wire.Zero(&m.Rows)
 	wire.Zero(&m.Loans)
+}
+
+// WriteWire is for package wire.
+func (m *takenNote) WriteWire(w *wire.Writer) {
+	if m.Transformer != "" {
+		w.String(1, string(m.Transformer))
+	}
+	if m.Kind != 0 {
+		w.Int(2, int64(m.Kind))
+	}
+	if m.Device != "" {
+		w.String(3, string(m.Device))
+	}
+	if m.Age != 0 {
+		w.Int(4, int64(m.Age))
+	}
+	if m.RequestID != "" {
+		w.String(5, string(m.RequestID))
+	}
+	if m.Imported {
+		w.Bool(6, bool(m.Imported))
+	}
+	if len(m.Bounds) > 0 {
+		at := w.Begin(7)
+		for i := range m.Bounds {
+			step := m.Bounds[i]
+			if i > 0 {
+				step -= m.Bounds[i-1]
+			}
+			w.PutInt(int64(step))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *takenNote) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Transformer)
+		case 2:
+			wire.ReadInt(r, &m.Kind)
+		case 3:
+			wire.ReadString(r, &m.Device)
+		case 4:
+			wire.ReadInt(r, &m.Age)
+		case 5:
+			wire.ReadString(r, &m.RequestID)
+		case 6:
+			wire.ReadBool(r, &m.Imported)
+		case 7:
+			rows := wire.Extend(&m.Bounds, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+				if i > 0 {
+					rows[i] += rows[i-1]
+				}
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *takenNote) ClearWire() {
+	wire.Zero(&m.Transformer)
+	wire.Zero(&m.Kind)
+	wire.Zero(&m.Device)
+	wire.Zero(&m.Age)
+	wire.Zero(&m.RequestID)
+	wire.Zero(&m.Imported)
+	wire.Zero(&m.Bounds)
+}
+
+// WriteWire is for package wire.
+func (m *takenNotes) WriteWire(w *wire.Writer) {
+	if len(m.Notes) > 0 {
+		for i := range m.Notes {
+			at := w.Begin(1)
+			m.Notes[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.Age != 0 {
+		w.Int(2, int64(m.Age))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *takenNotes) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Notes)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadInt(r, &m.Age)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *takenNotes) ClearWire() {
+	wire.Zero(&m.Notes)
+	wire.Zero(&m.Age)
 }
 
 // WriteWire is for package wire.

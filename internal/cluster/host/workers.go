@@ -62,8 +62,8 @@ type sighted struct {
 	sure time.Duration
 	// settled is when it may be given shards that have owners, and shunned when it may be given any.
 	settled, shunned time.Duration
-	// probation is how long it had to wait after it last failed.
-	probation time.Duration
+	// probation is how long it had to wait after it last failed, which was at failedAt.
+	probation, failedAt time.Duration
 }
 
 type sightedWorkers struct {
@@ -89,13 +89,23 @@ func (w *sightedWorkers) update(name string, change func(*sighted)) {
 	}
 }
 
-// noteReturn follows a restart or a silence. Each round of a worker that keeps failing costs its shards two takeovers, so it waits longer each time.
-func (s *sighted) noteReturn(now time.Duration) {
+// noteFailure follows a restart, a silence or a start that failed. Each round of a worker that keeps failing costs its shards two takeovers, so it waits longer each time.
+func (s *sighted) noteFailure(now time.Duration) {
 	if now-s.settled > longestProbation {
 		s.probation = 0
 	}
-	s.probation = min(max(2*s.probation, workerSettles), longestProbation)
+	if s.probation == 0 || now-s.failedAt > leaseLasts { // one failure may show in several ways
+		s.probation, s.failedAt = min(max(2*s.probation, workerSettles), longestProbation), now
+	}
 	s.settled = now + s.probation
+}
+
+// hear applies a sign of life. The end of any silence that could have cost it its leases, of check-ins or of answers, counts as a failure.
+func (s *sighted) hear(now time.Duration, sign func()) {
+	run, answered := s.said.Run, s.answers(now)
+	if sign(); run != 0 && (run != s.said.Run || !answered && s.answers(now)) {
+		s.noteFailure(now)
+	}
 }
 
 func (s *sighted) lastSign() time.Duration { return min(s.heard, s.visited) }
@@ -127,7 +137,7 @@ func (h *Host) HandleWorker(ctx context.Context, name string, request []byte) ([
 	case c.Follow != nil:
 		a.Entries, err = g.entriesFor(ctx, c.Follow)
 	default:
-		a, err = h.serve(ctx, &call{Shard: c.Shard, Proposals: c.Proposals, Release: c.Release, Loan: c.Loan})
+		a, err = h.serve(ctx, &call{Shard: c.Shard, Proposals: c.Proposals, Release: c.Release, Loan: c.Loan, Taken: c.Taken, Recall: c.Recall})
 	}
 	if err != nil {
 		a.Err = *public(err)
@@ -146,7 +156,7 @@ func (h *Host) noteCheckIn(name, address string) {
 		h.Go(func() { h.keepVisiting(name) })
 	}
 	if s.address == address || !s.answers(now) { // of two that share a name, the one that came first stays
-		s.address, s.heard = address, now
+		s.hear(now, func() { s.address, s.heard = address, now })
 	}
 }
 
@@ -197,10 +207,7 @@ func (h *Host) visit(ctx context.Context, name string) {
 		if asked < s.visited {
 			return
 		}
-		if s.said.Run != 0 && (s.said.Run != a.Report.Run || asked-s.visited > workerExpiry) {
-			s.noteReturn(answered)
-		}
-		s.said, s.visited = *a.Report, asked
+		s.hear(answered, func() { s.said, s.visited = *a.Report, asked })
 		s.evidence = timekeeper.Peer{Reading: a.Time, Asked: asked, Answered: answered, Worker: true}
 		if !doubts {
 			s.sure = asked

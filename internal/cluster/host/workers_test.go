@@ -12,11 +12,11 @@ func TestAWorkerThatKeepsFailingWaitsLongerEachTime(t *testing.T) {
 	var s sighted
 	for _, want := range []time.Duration{10, 20, 40, 80, 160, 300, 300} {
 		now := s.settled + time.Second
-		if s.noteReturn(now); s.settled-now != want*time.Second {
+		if s.noteFailure(now); s.settled-now != want*time.Second {
 			t.Errorf("it waits %v, want %d s", s.settled-now, want)
 		}
 	}
-	if s.noteReturn(s.settled + time.Hour); s.probation != workerSettles {
+	if s.noteFailure(s.settled + time.Hour); s.probation != workerSettles {
 		t.Errorf("after an hour's good work it waits %v", s.probation)
 	}
 }
@@ -43,5 +43,40 @@ func TestAWorkerThatGivesAnOldShardBackHasNotFailedToStart(t *testing.T) {
 		if c.now += 2 * startLimit; c.failedToStart(g, lease) == owned {
 			t.Errorf("it had an owner: %v; and is taken to have failed to start: %v", owned, !owned)
 		}
+	}
+}
+
+func TestASilenceOfCheckInsOrOfAnswersStartsAProbation(t *testing.T) {
+	const now = time.Hour
+	for name, s := range map[string]*sighted{
+		"lost check-ins": {heard: now - 3*time.Second, visited: now},
+		"late answers":   {heard: now, visited: now - workerExpiry},
+	} {
+		s.said.Run = 1
+		if s.hear(now, func() { s.heard, s.visited = now, now }); s.settled != now+workerSettles {
+			t.Errorf("after %s it waits %v", name, s.settled-now)
+		}
+	}
+}
+
+func TestAWorkerThatLosesALeaseBeforeItHasAnOwnerIsGivenNoShardForLongerEachTime(t *testing.T) {
+	h := New(Surroundings{Shards: 1, Scheduler: sched.Machine{}})
+	h.Attach(caughtUp{})
+	w, now := &sighted{said: workerReport{Run: 1, Willing: true}}, time.Hour
+	h.workers.byName["w"] = w
+	look := func(lease *tenure) {
+		h.shards[0].tenure.Store(lease)
+		w.heard, w.visited, w.sure = now, now, now
+		c := h.newCensus()
+		c.now = now
+		c.shunFailedStarts()
+	}
+	for i, want := range []time.Duration{10, 20, 40} {
+		look(&tenure{holder: shard.Holder{Worker: "w", Run: 1}, epoch: uint64(2*i + 1), since: now})
+		now += 3 * time.Second
+		if look(&tenure{holder: shard.Holder{Server: 1}, epoch: uint64(2*i + 2), since: now}); w.shunned-now != want*time.Second {
+			t.Fatalf("it is shunned for %v, want %d s", w.shunned-now, want)
+		}
+		now = w.shunned
 	}
 }

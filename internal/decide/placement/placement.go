@@ -130,16 +130,24 @@ func (c Cluster) slowestFirst(l loads) []int {
 	return order
 }
 
+func (c Cluster) settled() []Worker {
+	return slices.DeleteFunc(slices.Clone(c.Workers), func(w Worker) bool { return !w.Settled })
+}
+
 // Fill returns the worker for each vacant shard, by position. One that has none is left to its leader.
+// Workers that have not settled are passed over, unless that is most of them, as when all have restarted.
 func (c Cluster) Fill() []string {
 	c = c.weighed()
-	heirs, l := make([]string, len(c.Shards)), c.loads()
+	heirs, l, fit := make([]string, len(c.Shards)), c.loads(), c.settled()
+	if 2*len(fit) < len(c.Workers) {
+		fit = c.Workers
+	}
 	for _, i := range c.slowestFirst(l) {
 		s := c.Shards[i]
 		if !s.vacant() {
 			continue
 		}
-		if to, found := l.quickest(c.Workers, s); found && c.hasRoom(l, to, s) {
+		if to, found := l.quickest(fit, s); found && c.hasRoom(l, to, s) {
 			heirs[i] = to.Name
 			l[holder{}] -= s.Devices
 			l[holder{worker: to.Name}] += s.Devices
@@ -155,7 +163,7 @@ const margin = 0.625
 // Move returns the one shard that should go to a worker next, by position. The worker is empty if no move is worth a takeover.
 func (c Cluster) Move() (shard int, worker string) {
 	c = c.weighed()
-	settled := slices.DeleteFunc(slices.Clone(c.Workers), func(w Worker) bool { return !w.Settled })
+	settled := c.settled()
 	if len(settled) == 0 || slices.ContainsFunc(c.Shards, func(s Shard) bool { return s.vacant() && s.Devices > 0 }) {
 		return 0, ""
 	}

@@ -127,3 +127,13 @@ func TestAWorkerThatHasNotSettledTakesOnlyVacantShards(t *testing.T) {
 		t.Error("it was not given a vacant shard")
 	}
 }
+
+func TestAWorkerThatHasJustFailedIsNotGivenItsShardBackWhileOthersAreSound(t *testing.T) {
+	c := cluster(1, 3, 100, 100, 100)
+	settle(t, c)
+	failed := slices.IndexFunc(c.Shards, func(s placement.Shard) bool { return s.Worker == "w0" })
+	c.Shards[failed].Worker, c.Workers[0].Settled = "", false
+	if heir := c.Fill()[failed]; heir == "w0" || heir == "" {
+		t.Errorf("it goes to %q", heir)
+	}
+}

@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/base/build"
+	"northmere.example/rebound/internal/base/wire"
 )
 
 // identify notes the name in the gateway's certificate. It must follow a read, which completes the handshake.
 func (g *gatewayStream) identify(told *build.Build, post *Post) {
 	if conn, secure := g.conn.(*tls.Conn); secure && g.name.Load() == nil {
-		if told != nil {
+		if g.build.Format = wire.Format4; told != nil { // later formats say what they are
 			g.build = *told
 		}
 		if post != nil {
@@ -35,7 +36,7 @@ func (h *Hub) Connected() (names []string) {
 	return slices.Compact(names)
 }
 
-// Told returns what each of some gateways runs, and where. Both are zero for one that has not said, or is not connected.
+// Told returns what each of some gateways runs, and where. Both are zero for one that is not connected.
 func (h *Hub) Told(names []string) ([]build.Build, []Post) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()

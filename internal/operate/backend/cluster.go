@@ -54,11 +54,7 @@ func (b *Backend) DrainMember(ctx context.Context, by, name string, drain bool) 
 	if b.isWorker(name) {
 		return b.drainWorker(ctx, by, name, drain)
 	}
-	what := "drain server " + name
-	if !drain {
-		what = "resume server " + name
-	}
-	return b.administer(ctx, by, what, func() error {
+	return b.administer(ctx, by, drainVerb(drain)+" server "+name, func() error {
 		if err := b.Server.Node.Drain(ctx, name, drain); err != nil || !drain {
 			return err
 		}

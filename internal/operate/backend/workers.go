@@ -34,10 +34,22 @@ func (b *Backend) isWorker(name string) bool {
 
 // drainWorker returns once a worker that is drained has no shard left.
 func (b *Backend) drainWorker(ctx context.Context, by, name string, drain bool) error {
-	if err := b.change(ctx, by, &control.DrainWorker{Name: name, Draining: drain}); err != nil || !drain {
-		return err
+	return b.administer(ctx, by, drainVerb(drain)+" worker "+name, func() error {
+		if err := b.change(ctx, by, &control.DrainWorker{Name: name, Draining: drain}); err != nil || !drain {
+			return err
+		}
+		if err := b.Host.Sync(ctx, host.ControlGroup); err != nil {
+			return err
+		}
+		return b.Host.AwaitRelief(ctx, 0, name)
+	}, control.DrainSubject(name))
+}
+
+func drainVerb(drain bool) string {
+	if drain {
+		return "drain"
 	}
-	return b.Host.AwaitRelief(ctx, 0, name)
+	return "resume"
 }
 
 // nextWorker returns another that may take a shard from a worker, or none, which leaves it to the shard's leader.
