@@ -108,6 +108,9 @@ func (r *Reconciler) Withdraw(street Street) (grants []ledger.Grant) {
 	if !slices.ContainsFunc(reachable, r.served) {
 		r.letGo(silent) // a plan that is never answered takes room for good, so the silent go last
 	}
+	if slices.ContainsFunc(reachable, func(l *leaver) bool { return l.untouched && !r.served(l) }) {
+		r.freeIdleBatteries()
+	}
 	r.endHolds()
 	r.repeatPlans()
 	r.makeRoom(waiting)

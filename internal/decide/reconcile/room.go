@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/protocol"
 )
 
@@ -36,6 +37,19 @@ func (r *Reconciler) makeRoom(wishes []ledger.Grant) {
 			refused = asked && !r.lower(&n) || refused
 			return asked
 		})
+	}
+}
+
+// freeIdleBatteries frees those that owe nothing for a cut that was given up, and came back too late to have it withdrawn.
+// They have no turn to give, but the ledger keeps room for each after its slot.
+func (r *Reconciler) freeIdleBatteries() {
+	for _, n := range r.neighbours(false) {
+		a := &r.ledger.Accounts[n.account]
+		over := n.old.CutEnd <= r.origin() && !ledger.Slotless(n.old) && len(r.State.Permit(a.Slot, r.Now).GivenUp) > 0
+		if a.Nameplate.Kind.Supplies() && over && len(a.Unanswered()) == 0 && n.old.Restart > r.originFor(a) && a.Owes(r.Now) == 0 {
+			l := &leaver{Excess: permit.Excess{From: r.originFor(a), Until: ledger.Never}, account: n.account, old: n.old, untouched: true}
+			r.freeWhatFits(l)
+		}
 	}
 }
 
