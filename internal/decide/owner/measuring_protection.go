@@ -26,6 +26,9 @@ func (s *section) foreseeWithheld() {
 		if now > e.Start || now < e.Start-commitment.LongPreheat-withheldLife || e.End <= e.Start || !o.state.Covers(&e.Order, s.index) {
 			continue
 		}
+		if now < e.Start && !o.elapsed(o.started, firstHearing) { // a new owner's models are still as they were saved
+			continue
+		}
 		span := commitment.Span{From: e.Start, Until: e.End}
 		at, upset := o.models.WithheldAt(s.stored().Feeder, span)
 		if at == 0 || upset || now-at >= withheldLife && !s.preheats(e) {

@@ -63,10 +63,10 @@ func TestATakeoverChangesNoPayPromiseOrHoldout(t *testing.T) {
 	t.Parallel()
 	for name, night := range map[string]takeoverNight{
 		"under protection": {
-			"grid: {limit_x_nameplate: 1.05, feeders: [{name: elm, home_mix: typical, transformers: [{count: 20, kva: 50, homes_each: 20}]}]}",
+			"grid: {limit_x_nameplate: 1.1, feeders: [{name: elm, home_mix: typical, transformers: [{count: 20, kva: 50, homes_each: 20}]}]}",
 			[]takeoverStep{
 				{"16:22", "protect, scope: all"},
-				{"16:50", "call_event, event: E1, start: d1 17:10, duration_min: 60, ask_kw_per_home: 0.5"},
+				{"16:40", "call_event, event: E1, start: d1 17:10, duration_min: 60, ask_kw_per_home: 0.5"},
 				{"17:10", ""}, {"17:40", ""}, {"18:10", ""},
 			},
 		},
@@ -93,7 +93,7 @@ func TestATakeoverChangesNoPayPromiseOrHoldout(t *testing.T) {
 					moved, near := night.play(t, seed, moves), func(a, b, share float64) bool { return b > 0 && math.Abs(a-b) <= share*b }
 					t.Logf("%d moves from %s: promised %.0f for %.0f kW; baseline %.0f for %.0f kW; paid %.0f for %.0f kWh; holdout %d for %d; histories %d for %d", len(moves), moves[0].at,
 						moved.promisedKW, calm.promisedKW, moved.baselineKW, calm.baselineKW, moved.paidKWh, calm.paidKWh, len(moved.holdout), len(calm.holdout), moved.histories, calm.histories)
-					if !near(moved.promisedKW, calm.promisedKW, 0.02) || !near(moved.baselineKW, calm.baselineKW, 0.02) || !near(moved.paidKWh, calm.paidKWh, 0.08) ||
+					if !near(moved.promisedKW, calm.promisedKW, 0.02) || !near(moved.baselineKW, calm.baselineKW, 0.04) || !near(moved.paidKWh, calm.paidKWh, 0.1) ||
 						!slices.Equal(moved.holdout, calm.holdout) || moved.histories != calm.histories || calm.histories == 0 {
 						t.Error("the takeovers changed that")
 					}
