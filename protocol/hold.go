@@ -34,10 +34,11 @@ const (
 	FaultCloudUnknown                     // the account has no such thermostat
 	FaultCloudRejects                     // it refuses a hold, or stores another than was written
 	FaultCloudQuiet                       // it has said nothing of the thermostat, and the report is made only to ask the time
+	FaultBridgeStore                      // the bridge cannot save what it must remember of the account
 )
 
 // InCloud reports whether it is one of those.
-func (f Fault) InCloud() bool { return FaultCloudDown <= f && f <= FaultCloudQuiet }
+func (f Fault) InCloud() bool { return FaultCloudDown <= f && f <= FaultBridgeStore }
 
 // Leeway says which holds a Timed thermostat can be given.
 type Leeway struct {
@@ -93,10 +94,33 @@ func (h Hold) Caps(restart Watts, until Minute) Schedule {
 	return Schedule{{h.From, 0}, {h.Until - EarlyRise, restart}, {until, Free}}
 }
 
-// Acknowledged is the newest plan that any bridge has acknowledged for a thermostat, and what that sets. It tells a bridge that its own record is stale.
+// Acknowledged is what the dispatcher has of a thermostat, from any bridge. A bridge checks its own record against it.
 type Acknowledged struct {
+	// Version is the newest plan that was acknowledged, and Hold what that sets.
 	Version Version `json:"version"`
 	Hold    Hold    `json:"hold,omitzero"`
+	// Issued is the newest plan of all, and Offered the newest that awaits an answer, or zero.
+	Issued  Version `json:"issued,omitempty"`
+	Offered Version `json:"offered,omitempty"`
+	// Booked is the first to begin of the holds that are charged and not over, and BookedIn the newest plan in which it begins then.
+	// Whichever of them the thermostat has, it may be given this one with no new restart.
+	Booked   Hold    `json:"booked,omitzero"`
+	BookedIn Version `json:"booked_in,omitempty"`
+	// Recorded is the number of the last note in the record, and OverriddenUntil the end of the last override or release.
+	Recorded        uint32 `json:"recorded,omitempty"`
+	OverriddenUntil Minute `json:"overridden_until,omitempty"`
+}
+
+// Charge takes each plan that the thermostat may hold, oldest first, after Version has been set.
+func (a *Acknowledged) Charge(p *Plan, now Minute) {
+	if p.Version == a.Version {
+		a.Hold = p.Hold.Sets()
+	} else {
+		a.Offered = p.Version
+	}
+	if p.Hold.Until > now && (a.BookedIn == 0 || p.Hold.From <= a.Booked.From) {
+		a.Booked, a.BookedIn = p.Hold.Sets(), p.Version
+	}
 }
 
 // RunTime is a Timed thermostat's latest reading. A report's Indoor and Setpoint are from the same moment.

@@ -133,8 +133,11 @@ func (o *Owner) answer(slot grid.Slot, c *contact, r *protocol.Report) {
 		reply.TimeEcho = r.AskTime // with no time, so that it stops holding back its undated notes
 	}
 	if a := o.state.Account(slot); r.Abilities.Has(protocol.Timed) && a != nil && (reply.Time != 0 || r.Held < a.Held) {
-		if reply.Acknowledged.Version = a.Held; a.Acknowledged() != nil {
-			reply.Acknowledged.Hold = a.Acknowledged().Hold.Sets()
+		reply.Acknowledged = protocol.Acknowledged{Version: a.Held, Issued: a.Issued, Recorded: d.Recorded, OverriddenUntil: d.OverriddenUntil}
+		for _, plan := range a.Plans {
+			if a.Plan(plan.Version) != nil { // one that is only reserved has not been sent
+				reply.Acknowledged.Charge(plan, o.now.Minute())
+			}
 		}
 	}
 	reply.Plan = o.planFor(c, r)
