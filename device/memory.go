@@ -37,6 +37,10 @@ type Memory struct {
 	Writing Writing `json:"writing,omitzero"`
 	// Withdrawn is the newest of its plans that an override came after. Another bridge may have written a later one that the dispatcher counts on.
 	Withdrawn protocol.Version `json:"withdrawn,omitempty"`
+	// Unconfirmed is the last of its plans whose hold may have been written, and was over before it could be seen. That is never answered.
+	Unconfirmed protocol.Version `json:"unconfirmed,omitempty"`
+	// Sight is what it was last seen to have.
+	Sight Sight `json:"sight,omitzero"`
 	// Notes are those not known to be recorded. The newest has the number LastNote.
 	Notes    []protocol.Note `json:"notes"`
 	LastNote uint32          `json:"last_note"`

@@ -14,6 +14,7 @@ import (
 //   - Each hold is written under its plan's version. The newest that the thermostat shows wins, and only then are older ones removed.
 //   - A write begins only while the dispatcher still offers its plan, and only if it can land before the plan's adopt-by time.
 //   - A plan is answered only once no write, by any bridge, can still change the answer. The dispatcher charges for all of them meanwhile.
+//   - A hold is seen, seen gone or unknown. An override needs evidence (timedsight.go), and a record that the dispatcher bears out (timedword.go).
 //
 // journal/the-bridge.md has the argument. Its host:
 //
@@ -38,6 +39,10 @@ const (
 	// writeTime is protocol.WriteTime, and settleTime the longest from the last cause for a write until it has landed.
 	writeTime  = protocol.Millis(protocol.WriteTime) * protocol.OneMinute
 	settleTime = Fresh + writeTime
+	// overlap is how long an older hold is left beside a newer. That is longer than between two looks for a write, so one that goes sooner was dismissed.
+	overlap = 3 * protocol.OneMinute
+	// AskWhileReplacing is how often a host that may have a twin calls AskTime while Replacing holds. The twin overhears the answer, and calls Rival.
+	AskWhileReplacing = protocol.OneMinute
 )
 
 // Writing is what must be remembered of the plans that a Timed thermostat has yet to answer.
@@ -49,9 +54,20 @@ type Writing struct {
 	FirstEnd protocol.Minute `json:"first_end,omitempty"`
 	LastEnd  protocol.Minute `json:"last_end,omitempty"`
 	Frees    bool            `json:"frees,omitempty"`
+	// FreeIn is the newest that has none, or zero. TookBack says that the acknowledged hold has since been seen gone before its end.
+	FreeIn   protocol.Version `json:"free_in,omitempty"`
+	TookBack bool             `json:"took_back,omitempty"`
 	// Contested says that a write for an older plan may be on its way, and Missed that some older plan was never seen here.
 	Contested bool `json:"contested,omitempty"`
 	Missed    bool `json:"missed,omitempty"`
+	// Shared says that another bridge may have acted on them, and Writes counts the writes that this one may have sent.
+	Shared bool `json:"shared,omitempty"`
+	Writes int  `json:"writes,omitempty"`
+	// AcceptedAt is when the cloud accepted a write for Plan. It is zero if it has not, or if that has been seen to be lost.
+	AcceptedAt protocol.Instant `json:"accepted_at,omitempty"`
+	// Shown says that the hold of Plan has been seen, and Alone that no other was left then.
+	Shown bool `json:"shown,omitempty"`
+	Alone bool `json:"alone,omitempty"`
 	// OpenUntil is when the last write from here will have landed or been lost, unless it has been seen to land.
 	OpenUntil protocol.Instant `json:"open_until,omitempty"`
 }
@@ -70,13 +86,19 @@ func NewTimed(varies bool, boot Boot) (Timed, error) {
 	if follower.abilities = protocol.Timed; varies {
 		follower.abilities |= protocol.Varies
 	}
-	return Timed{Follower: follower}, err
+	t := Timed{Follower: follower}
+	if !t.memory.Sight.Kept {
+		t.expectHeld()
+	}
+	return t, err
 }
 
 // Receive is Follower.Receive.
 func (t *Timed) Receive(timer protocol.Millis, d *protocol.Downlink) (reportNow bool) {
 	rest := *d
-	if p := d.Plan; p != nil && p.Version > t.answered() && !t.memory.Lost {
+	if p := d.Plan; p != nil && p.Version <= t.memory.Unconfirmed && p.Version > t.memory.Held {
+		rest.Plan = nil
+	} else if p != nil && p.Version > t.answered() && !t.memory.Lost {
 		if rest.Plan = nil; t.early == nil || p.Version >= t.early.Version {
 			t.early, reportNow = p, t.clock.hurry()
 		}
@@ -85,14 +107,19 @@ func (t *Timed) Receive(timer protocol.Millis, d *protocol.Downlink) (reportNow 
 		}
 	}
 	reportNow = t.Follower.Receive(timer, &rest) || reportNow
+	reportNow = t.hear(timer, d) || reportNow
 	if t.early != nil && t.clock.settled() {
 		t.take(timer, t.early)
 		t.early = nil
 	}
-	return reportNow
+	t.catchUp(timer)
+	return t.judge(timer) || reportNow
 }
 
-func (t *Timed) answered() protocol.Version { return max(t.memory.Held, t.memory.Declined) }
+// answered returns the newest version that needs nothing more.
+func (t *Timed) answered() protocol.Version {
+	return max(t.memory.Held, t.memory.Declined, t.memory.Unconfirmed)
+}
 
 // newestKnown returns the highest version that has been stored, whether or not it is answered.
 func (t *Timed) newestKnown() protocol.Version {
@@ -115,10 +142,15 @@ func (t *Timed) take(timer protocol.Millis, plan *protocol.Plan) {
 	}
 	_, now := t.clock.bounds(timer)
 	old := t.Hold()
-	w.Missed = w.Missed || plan.Version != known+1 && (known != 0 || uint32(plan.Version) != 1)
+	shared := next.Sight.Copied || timer < t.rivalUntil || inferred(plan)
+	// A restore begins a new generation. What the lost one issued after known can have been written only by another bridge.
+	follows := plan.Version == known+1 || uint32(plan.Version) == 1 && (known == 0 || !shared)
+	w.Missed, w.Shared, w.Shown, w.Alone, w.AcceptedAt = w.Missed || !follows, w.Shared || shared, false, false, 0
 	w.Contested = w.Missed || was != nil || old.Until+protocol.EarlyRise >= now.Minute() && old.Sets() != plan.Hold.Sets()
 	if end := plan.Hold.Until; end != 0 {
 		w.FirstEnd, w.LastEnd = min(cmp.Or(w.FirstEnd, end), end), max(w.LastEnd, end)
+	} else if followable(plan) {
+		w.FreeIn = plan.Version
 	}
 	if w.Plan, w.Arrived, w.Frees = plan, now, w.Frees || !plan.Hold.Any(); t.commit(timer, &next) {
 		t.overtaken, t.progress = was, progress{}
@@ -153,6 +185,9 @@ func (t *Timed) Hold() protocol.Hold {
 // Writing returns the newest plan that is not yet answered, or nil.
 func (t *Timed) Writing() *protocol.Plan { return t.memory.Writing.Plan }
 
+// Replacing reports whether it may be taking a hold away for a plan that is not yet answered.
+func (t *Timed) Replacing() bool { return t.Writing() != nil && t.memory.Writing.Contested }
+
 // AskTime has its reports ask the time until that is answered. The answer says what has been acknowledged.
 func (t *Timed) AskTime(timer protocol.Millis) { t.clock.nextAsk = min(t.clock.nextAsk, timer) }
 
@@ -165,6 +200,9 @@ func (t *Timed) Read(r Reading) bool {
 	return true
 }
 
+// ReadAt returns the time of its latest reading, or zero.
+func (t *Timed) ReadAt() protocol.Instant { return t.reading.At }
+
 // Overridden notes that the resident ended the hold some time ago, and reports whether that is news.
 // No new hold is written until the given minute, or the end of the plan if that is later.
 func (t *Timed) Overridden(timer, ago protocol.Millis, until protocol.Minute) bool {
@@ -176,6 +214,7 @@ func (t *Timed) Overridden(timer, ago protocol.Millis, until protocol.Minute) bo
 func (t *Timed) Step(timer protocol.Millis) {
 	t.mendStorage(timer)
 	m := &t.memory
+	t.tell(timer)
 	if t.mode = protocol.ModeNormal; t.Plan() == nil && !t.overridden() {
 		return
 	}
@@ -188,7 +227,7 @@ func (t *Timed) Step(timer protocol.Millis) {
 	case t.overridden():
 		t.mode = protocol.ModeOverride
 	case plan != nil && plan.Caps.At(now) != protocol.Free:
-		if t.mode = protocol.ModePlan; !m.Engaged {
+		if t.mode = protocol.ModePlan; !m.Engaged && t.clock.known {
 			m.Engaged = true
 			t.note(timer, protocol.Note{Kind: protocol.NoteHeld})
 			t.save()
@@ -201,6 +240,9 @@ func (t *Timed) Step(timer protocol.Millis) {
 
 // FillReport sets every field of r but Leeway.Notice, with the latest reading.
 func (t *Timed) FillReport(timer protocol.Millis, r *protocol.Report) {
+	if t.missing() {
+		t.AskTime(timer)
+	}
 	if t.Follower.FillReport(timer, r); r.Plan != nil && inferred(r.Plan) {
 		r.Plan = nil // it would understate the restart
 	}

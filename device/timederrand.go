@@ -14,6 +14,8 @@ type Errand struct {
 	Entry Entry
 	// By is the minute in which it becomes too late to begin, or zero if it should be done at once.
 	By protocol.Minute
+	// LandBy is the minute from which a removal would free the room with no booking. It is zero for one that is wanted however late.
+	LandBy protocol.Minute
 }
 
 // ErrandKind says what an errand does.
@@ -38,7 +40,9 @@ func (t *Timed) Next(timer protocol.Millis) Errand {
 		return Errand{Kind: LookFirst, By: errand.By}
 	case errand.Kind != 0:
 		return errand
-	case !t.viewed && t.Plan() != nil, t.Writing() != nil && t.clock.settled() && (!t.viewed || t.worthALook(timer)):
+	case !t.viewed && t.Plan() != nil, t.viewed && !t.compared && !t.view.Unsure && len(t.memory.Sight.Holds) > 0 && t.clock.settled() && age >= firstLook:
+		return Errand{Kind: Look}
+	case t.Writing() != nil && t.clock.settled() && (!t.viewed || t.worthALook(timer)):
 		return Errand{Kind: Look}
 	}
 	return Errand{}
@@ -46,32 +50,44 @@ func (t *Timed) Next(timer protocol.Millis) Errand {
 
 // change returns the write or the removal that the last view calls for.
 func (t *Timed) change(timer protocol.Millis) Errand {
-	_, latest := t.clock.bounds(timer)
+	earliest, latest := t.clock.bounds(timer)
 	now, plan := latest.Minute(), t.Writing()
 	newest, _ := t.newest(now)
 	mayBegin := plan != nil && t.clock.settled() && followable(plan) && timer < t.offeredUntil && latest < (plan.AdoptBy-protocol.WriteTime).Start()
+	asked, _ := t.clock.bounds(t.view.Asked)
+	takingBack := plan != nil && newest.Version < t.memory.Writing.FreeIn && asked < plan.AdoptBy.Start() // so the newest may be about to go
 	for _, e := range t.view.Entries {
 		switch errand := (Errand{Kind: Remove, Entry: e}); {
 		case slices.ContainsFunc(t.removals, func(r removal) bool { return r.ref == e.Ref && timer < r.begun+Fresh }):
-		case t.view.tooDeep(e.Hold), t.withdrawn(e.Hold) && e.Version <= t.memory.Withdrawn:
+		case t.view.tooDeep(e.Hold), e.Version <= t.memory.Withdrawn && t.withdrawn(e.Hold), t.undoesDismissal(timer, e):
 			return errand
 		case !t.clock.settled():
-		case t.stray(e, now):
+		case !t.view.Unsure && t.stray(e, now):
 			return errand
-		case e.Version < newest.Version && !e.Keeps(newest.Hold, now):
+		case !t.view.Unsure && !takingBack && e.Version < newest.Version && !e.Keeps(newest.Hold, now):
+			if plan != nil && (t.crowdedBy != newest.Version || earliest < t.crowdedSince.Add(overlap)) {
+				continue
+			}
 			errand.By = min(e.Hold.Until, newest.Hold.Until) - protocol.EarlyRise - protocol.WriteTime
 			return errand
 		case mayBegin && !plan.Hold.Any() && e.Version < plan.Version:
-			errand.By = min(plan.AdoptBy, max(e.Hold.From, now)) - protocol.WriteTime // a release has hours to be adopted, and must not take them
+			// A release has hours to be adopted, and must not take them.
+			if errand.By = min(plan.AdoptBy, max(e.Hold.From, now)) - protocol.WriteTime; plan.AdoptBy < e.Hold.Until {
+				errand.LandBy = plan.AdoptBy
+			}
 			return errand
 		}
 	}
-	if !mayBegin || !plan.Hold.Any() || t.shown || t.has(plan, now) || plan.Hold.Sets() == t.Hold().Sets() && t.viewed && len(t.view.Entries) == 0 ||
-		latest < t.memory.Writing.OpenUntil || t.withdrawn(plan.Hold) || t.view.tooDeep(plan.Hold) || plan.Hold.Until-protocol.EarlyRise <= now {
+	if !mayBegin || !plan.Hold.Any() || t.memory.Writing.Shown || t.has(plan, now) || t.repeats(plan, now) && t.viewed && len(t.view.Entries) == 0 ||
+		earliest < t.memory.Writing.OpenUntil || t.withdrawn(plan.Hold) || t.view.tooDeep(plan.Hold) || plan.Hold.Until-protocol.EarlyRise <= now {
 		return Errand{}
 	}
-	if t.viewed && t.dismissed(timer).Until > t.memory.OverrideUntil {
-		return Errand{} // the view came before the time was known, and the next will note the override
+	if t.view.Unsure || t.missing() || t.viewed && len(t.view.Entries) == 0 && plan.Hold.From <= now {
+		return Errand{} // a hold that has begun is only ever moved, so a room that is free stays free
+	}
+	// The view must have been judged, which needs the time, and must show what became of any earlier write.
+	if !t.compared && len(t.memory.Sight.Holds) > 0 || asked < t.memory.Writing.OpenUntil {
+		return Errand{Kind: LookFirst, By: plan.AdoptBy - protocol.WriteTime}
 	}
 	return Errand{Kind: Write, Entry: Entry{Version: plan.Version, Hold: plan.Hold.Sets()}, By: plan.AdoptBy - protocol.WriteTime}
 }
@@ -91,6 +107,8 @@ func (t *Timed) worthALook(timer protocol.Millis) bool {
 	switch {
 	case !t.looked:
 		return true
+	case t.crowdedBy != 0 && now < t.crowdedSince.Add(overlap):
+		return false
 	case now < open: // each wait is as long as the write had then been under way
 		return age >= max(firstLook, (writeTime-open.Sub(now))/2)
 	case removed < settleTime && len(t.view.Entries) > 0 && (!t.Writing().Hold.Any() || t.due == 0):
@@ -104,11 +122,12 @@ func (t *Timed) Begin(timer protocol.Millis, e Errand) bool {
 	if e.Kind == Remove {
 		t.removals = append(slices.DeleteFunc(t.removals, func(r removal) bool { return timer >= r.begun+Fresh }), removal{e.Entry.Ref, timer})
 		t.ruleOutMissed(timer, e.Entry)
+		t.leave(timer, e.Entry)
 		return true
 	}
 	_, latest := t.clock.bounds(timer)
 	next := t.memory
-	next.Writing.OpenUntil = latest.Add(writeTime)
+	next.Writing.OpenUntil, next.Writing.Writes = latest.Add(writeTime), next.Writing.Writes+1
 	return t.commit(timer, &next)
 }
 
@@ -122,12 +141,20 @@ func (t *Timed) ruleOutMissed(timer protocol.Millis, e Entry) {
 	}
 }
 
+// Accepted says that the cloud has answered a write with success. That does not show that the thermostat has it.
+func (t *Timed) Accepted(timer protocol.Millis, e Errand) {
+	if next := t.memory; e.Kind == Write && t.Writing() != nil && t.Writing().Version == e.Entry.Version {
+		next.Writing.AcceptedAt = t.clock.now(timer)
+		t.commit(timer, &next)
+	}
+}
+
 // Unsent says that the cloud has surely done nothing with an errand that was begun, so that it may be tried again at once.
 func (t *Timed) Unsent(timer protocol.Millis, e Errand) {
 	if next := t.memory; e.Kind == Remove {
 		t.removals = slices.DeleteFunc(t.removals, func(r removal) bool { return r.ref == e.Entry.Ref })
 	} else if next.Writing.OpenUntil != 0 {
-		next.Writing.OpenUntil = 0
+		next.Writing.OpenUntil, next.Writing.Writes = 0, max(next.Writing.Writes-1, 0)
 		t.commit(timer, &next)
 	}
 }

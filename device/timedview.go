@@ -29,10 +29,29 @@ type View struct {
 	Asked, Online protocol.Millis
 	// Entries are the holds that bridges have written, and that have not ended.
 	Entries []Entry
+	// Unsure says that the thermostat may have any of them or none. Such a view serves only to take holds away.
+	Unsure bool
+	// Adds says that a write leaves older entries in place, until they are removed.
+	Adds bool
+	// Tells says that the cloud tells of every override, in Dismissed. A missing entry then shows none.
+	Tells     bool
+	Dismissed []Dismissal
+	// Thermostat is the maker's name for it, if that is known. What one had says nothing of another that replaces it.
+	Thermostat string
 	// Outranked says that one of them should be running, and a setting of the resident's runs in its place.
 	Outranked bool
 	// Setpoint is the resident's own, and Lowest the lowest in their schedule. Each is zero if it is not known.
 	Setpoint, Lowest protocol.CentiC
+}
+
+func (v *View) hasNewer(than protocol.Version) bool {
+	return slices.ContainsFunc(v.Entries, func(e Entry) bool { return e.Version > than })
+}
+
+// Dismissal is a cloud's word that a resident ended a hold. Later views may repeat it.
+type Dismissal struct {
+	Entry
+	At protocol.Instant
 }
 
 // tooDeep reports whether a hold could take the room under protocol.LowestFloor.
@@ -43,10 +62,19 @@ func (v *View) tooDeep(h protocol.Hold) bool {
 
 // watch is what has been seen of a thermostat since the boot. Losing it only delays an answer.
 type watch struct {
-	view   View
-	viewed bool
+	// compared says that the view has been set against what was seen before, which needs the time.
+	view             View
+	viewed, compared bool
 	// removals are those that may still be on their way, the newest last.
 	removals []removal
+	// missingSince is the timer at which a hold was last found gone, and untoldSince that of the last override that had no time.
+	missingSince, untoldSince protocol.Millis
+	// suddenUntil is the timer until which no bridge can remove a hold of the last view on account of one that has landed since.
+	suddenUntil protocol.Millis
+	// crowdedSince is when the first was taken of the views that have shown an older hold beside that of version crowdedBy. That is zero if the last did not.
+	crowdedSince protocol.Instant
+	crowdedBy    protocol.Version
+	word
 	progress
 }
 
@@ -60,8 +88,6 @@ type progress struct {
 	// looked says that there has been a view, and due is when the next could lead to an answer.
 	looked bool
 	due    protocol.Instant
-	// shown says that its hold has been seen, and alone that no other was left then.
-	shown, alone bool
 	// emptySince is when the first was taken of the views that have shown no hold, or zero.
 	emptySince protocol.Instant
 	// steady is the only hold that views have shown since steadySince, when no write could land any longer.
@@ -84,15 +110,18 @@ func (t *Timed) See(timer protocol.Millis, v View) (reportNow bool) {
 	if t.viewed && v.Asked < t.view.Asked {
 		return false
 	}
-	t.view, t.viewed = v, true
+	t.view, t.viewed, t.compared = v, true, false
 	// A resident who turns far down takes the hold away. That needs neither the dispatcher nor the time.
 	for _, e := range v.Entries {
 		if v.Outranked || v.tooDeep(e.Hold) {
-			reportNow = t.overrideHold(timer, e.Hold) || reportNow
 			t.memory.Withdrawn = max(t.memory.Withdrawn, e.Version)
+			reportNow = t.overrideHold(timer, e, t.clock.now(timer)) || reportNow
 		}
 	}
-	if !t.clock.settled() || t.memory.Lost {
+	for _, d := range v.Dismissed {
+		reportNow = t.overrideHold(timer, d.Entry, d.At) || reportNow
+	}
+	if !t.clock.settled() || t.memory.Lost || v.Unsure {
 		return reportNow
 	}
 	at, _ := t.clock.bounds(v.Asked)
@@ -100,19 +129,12 @@ func (t *Timed) See(timer protocol.Millis, v View) (reportNow bool) {
 	if found && newest.Version > t.newestKnown() {
 		t.take(timer, infer(newest))
 	}
+	reportNow = t.compare(timer) || reportNow
 	if t.Writing() != nil {
 		t.follow(timer, at)
 		reportNow = t.answer(timer, at) || reportNow
 	}
-	if hold := t.dismissed(timer); hold.Any() {
-		reportNow = t.overrideHold(timer, hold) || reportNow
-	}
 	return reportNow
-}
-
-// overrideHold takes a hold as ended by its resident. The dispatcher then charges for a thermostat that may run at any time.
-func (t *Timed) overrideHold(timer protocol.Millis, h protocol.Hold) bool {
-	return t.memory.OverrideUntil < h.Until && t.Overridden(timer, 0, h.Until+protocol.EarlyRise)
 }
 
 // stray reports whether the dispatcher has been told that the thermostat does not have an entry, or never booked it as it is.
@@ -139,19 +161,6 @@ func (t *Timed) has(plan *protocol.Plan, now protocol.Minute) bool {
 	return found && newest.Keeps(plan.Hold, now)
 }
 
-// dismissed returns a hold that the thermostat has had, and has lost with no cause but its resident.
-func (t *Timed) dismissed(timer protocol.Millis) (hold protocol.Hold) {
-	w := &t.memory.Writing
-	if hold = t.Hold(); t.shown {
-		hold = w.Plan.Hold
-	}
-	_, now := t.clock.bounds(timer)
-	if len(t.view.Entries) > 0 || w.Frees && !t.alone || now.Minute() >= min(hold.Until, cmp.Or(w.FirstEnd, hold.Until))-protocol.EarlyRise {
-		return protocol.Hold{}
-	}
-	return hold
-}
-
 // single reports whether every entry is the same hold as the one that wins.
 func (t *Timed) single(now protocol.Minute) bool {
 	newest, _ := t.newest(now)
@@ -166,26 +175,39 @@ func (t *Timed) follow(timer protocol.Millis, at protocol.Instant) {
 	}
 	if t.looked = true; len(t.view.Entries) > 0 {
 		t.emptySince = 0
-	} else {
-		t.emptySince = cmp.Or(t.emptySince, at)
+	} else if t.emptySince == 0 || w.Plan.Hold.Any() && t.emptySince < w.Plan.AdoptBy.Start() { // or else its hold cannot have landed since
+		t.emptySince = at
 	}
 	newest, _ := t.newest(now)
+	if _, latest := t.clock.bounds(timer); t.single(now) {
+		t.crowdedBy = 0
+	} else if newest.Version != t.crowdedBy {
+		t.crowdedSince, t.crowdedBy = latest, newest.Version
+	}
 	if newest.Version != t.steady || !t.single(now) {
 		t.steady, t.steadySince = newest.Version, 0
 	}
 	if newest.Version == w.Plan.Version {
-		t.shown, t.alone = true, t.alone || t.single(now)
+		w.Shown, w.Alone = true, w.Alone || t.single(now)
 	}
-	if w.OpenUntil != 0 && (t.shown || t.overtaken != nil && newest.Version == t.overtaken.Version) {
-		next := t.memory
-		next.Writing.OpenUntil = 0
+	if old := t.Hold(); w.Frees && len(t.view.Entries) == 0 && now < old.Until-protocol.EarlyRise && !t.withdrawn(old) && !t.missing() {
+		w.TookBack = true
+	}
+	if at >= w.AcceptedAt.Add(writeTime) && now < w.Plan.Hold.Until-protocol.EarlyRise {
+		w.AcceptedAt = 0
+	}
+	if w.Shown || t.overtaken != nil && newest.Version == t.overtaken.Version {
+		w.OpenUntil = 0
+	}
+	if next := t.memory; w != next.Writing {
+		next.Writing = w
 		t.commit(timer, &next)
 	}
 }
 
 // answer acknowledges or declines the plan that is being written, if the view settles it. It reports whether it did.
 func (t *Timed) answer(timer protocol.Millis, at protocol.Instant) bool {
-	if t.due = 0; !t.looked || !t.single(at.Minute()) {
+	if t.due = 0; !t.looked || !t.single(at.Minute()) || t.missing() {
 		return false
 	}
 	next, plan := t.memory, t.Writing()
@@ -200,6 +222,8 @@ func (t *Timed) answer(timer protocol.Millis, at protocol.Instant) bool {
 	}
 	if next.Writing = (Writing{}); taken {
 		next.Held, next.Plan = plan.Version, plan
+	} else if t.unseen(at) {
+		next.Unconfirmed = plan.Version
 	} else if next.Declined = plan.Version; len(t.view.Entries) > 0 {
 		// To decline is also to deny every plan between the two versions.
 		if e, _ := t.newest(at.Minute()); e.Version > next.Held {
@@ -207,6 +231,10 @@ func (t *Timed) answer(timer protocol.Millis, at protocol.Instant) bool {
 				next.Plan = infer(e)
 			}
 		}
+	}
+	// A plan in between may have taken the old hold back.
+	if w := &t.memory.Writing; !taken && len(t.view.Entries) == 0 && next.Held < w.FreeIn && w.FreeIn < plan.Version && w.TookBack {
+		next.Held, next.Plan = w.FreeIn, nil
 	}
 	if !t.commit(timer, &next) {
 		return false
@@ -220,17 +248,34 @@ func (t *Timed) taken(at protocol.Instant) bool {
 	w := &t.memory.Writing
 	plan, arrived, empty := w.Plan, w.Arrived.Minute(), len(t.view.Entries) == 0
 	switch {
-	case t.shown:
+	case w.Shown:
 		return empty || t.has(plan, at.Minute())
-	case !followable(plan) || arrived >= plan.AdoptBy:
+	case !followable(plan):
 		return false
+	case arrived >= plan.AdoptBy: // only another bridge can have been in time
+		return w.Shared && empty && !plan.Hold.Any() && w.TookBack
 	case !empty:
 		return t.has(plan, at.Minute())
 	case plan.Hold.Any():
-		return plan.Hold.Sets() == t.Hold().Sets()
+		// A first hold that the cloud accepted for a thermostat which has been in touch ever since is taken to have run.
+		ran := t.unseen(at) && !w.Contested && !t.view.Tells && w.AcceptedAt != 0 && t.view.Online >= at.Sub(w.AcceptedAt)+Fresh
+		return ran || t.repeats(plan, at.Minute())
 	}
 	first, _ := t.ends()
-	return first == 0 || t.emptySince.Minute() < first-protocol.EarlyRise // or else the hold may have run to its own end
+	return first == 0 || t.emptySince.Minute() < max(first-protocol.EarlyRise, plan.AdoptBy) // or else the hold may have run to its own end
+}
+
+// repeats reports whether a plan has the acknowledged hold again, and no plan in between can have taken that back.
+func (t *Timed) repeats(plan *protocol.Plan, now protocol.Minute) bool {
+	w := &t.memory.Writing
+	return plan.Hold.Sets() == t.Hold().Sets() && (!w.Frees && !w.Missed || t.withdrawn(plan.Hold) || !w.TookBack && now >= plan.Hold.Until-protocol.EarlyRise)
+}
+
+// unseen reports whether the hold of the plan that is being written may have come and gone since the thermostat was last seen.
+func (t *Timed) unseen(at protocol.Instant) bool {
+	w := &t.memory.Writing
+	return (w.Writes > 0 || w.Shared) && w.Plan.Hold.Any() && !t.withdrawn(w.Plan.Hold) && len(t.view.Entries) == 0 &&
+		min(at, t.emptySince).Minute() >= w.Plan.Hold.Until-protocol.EarlyRise
 }
 
 // ends bounds those of the holds that the thermostat may have had since the plan arrived. They are zero if it can have had none.
@@ -264,7 +309,7 @@ func (t *Timed) settledAt(at protocol.Instant, taken bool) (due protocol.Instant
 		}
 		t.steadySince = cmp.Or(t.steadySince, at)
 		return t.steadySince.Add(settleTime)
-	case found || t.alone, taken && !w.Contested && w.Plan.Hold.Any():
+	case found || w.Alone, taken && !w.Contested && w.Plan.Hold.Any():
 	case w.Missed:
 		return max(due, (t.emptySince.Minute() + protocol.LongestRestart).Start())
 	case near(first):

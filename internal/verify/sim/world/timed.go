@@ -29,8 +29,9 @@ type timedRoom struct {
 	entries []device.Entry
 	stored  protocol.Version
 	target  protocol.CentiC
-	// errand is in the cloud until landsAt.
+	// errand is in the cloud until landsAt. Freeing is the plan for which it takes a hold back, or zero.
 	errand  device.Errand
+	freeing protocol.Version
 	landsAt protocol.Instant
 	// Each of its changes waits for notice, which began at queuedAt.
 	notice   protocol.Minute
@@ -153,6 +154,8 @@ func (p *Partition) runErrands(n *node, t *timedRoom) (news bool) {
 		if t.entries = nil; t.errand.Kind == device.Write {
 			t.entries = []device.Entry{t.errand.Entry}
 			p.store(n, t, t.errand.Entry.Version)
+		} else {
+			p.store(n, t, t.freeing)
 		}
 		t.errand = device.Errand{}
 	}
@@ -169,6 +172,9 @@ func (p *Partition) runErrands(n *node, t *timedRoom) (news bool) {
 		t.queuedAt = 0
 	} else if t.queuedAt = cmp.Or(t.queuedAt, p.now); p.now >= t.queuedAt.Add(protocol.Millis(t.notice)*protocol.OneMinute) && n.up && t.logic.Begin(timer, errand) {
 		t.errand, t.landsAt = errand, p.now.Add(protocol.Millis(t.chance.Below(int(protocol.Millis(protocol.WriteTime)*protocol.OneMinute-2*tick))))
+		if t.freeing = 0; errand.LandBy != 0 {
+			t.freeing = t.logic.Writing().Version
+		}
 		t.errand.Entry.Ref = strconv.FormatUint(uint64(errand.Entry.Version), 10)
 	}
 	return news
