@@ -30,6 +30,16 @@ groups:
     for: 2m
     labels: {severity: warning, runbook: a-gateway-is-down}
     annotations: {summary: "Gateway {{ $labels.gateway }} cannot reach {{ $value }} servers."}
+  - alert: ReboundCloudFailing
+    expr: max by (job, cluster, code) (rebound_alarms{code=~"cloud_.*|bridge_cannot_save"} and on(instance) rebound_ready == 1) > 0
+    for: 5m
+    labels: {severity: warning, runbook: a-makers-cloud-is-failing}
+    annotations: {summary: "Thermostats behind a bridge get no new holds, for {{ $labels.code }}."}
+  - alert: ReboundBridgeAccountFailing
+    expr: rebound_bridge_account_sound == 0
+    for: 2m
+    labels: {severity: warning, runbook: a-makers-cloud-is-failing}
+    annotations: {summary: "The bridge {{ $labels.instance }} cannot open or save its account {{ $labels.account }}."}
   - alert: ReboundWebhookFailing
     expr: min by (job, cluster) (rebound_webhook_failing and on(instance) rebound_ready == 1) == 1
     for: 2m

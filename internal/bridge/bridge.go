@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/bridge/account"
 	"northmere.example/rebound/internal/edge/relay"
@@ -38,8 +36,10 @@ type Config struct {
 type Bridge struct {
 	config   Config
 	accounts []*running
-	relay    *relay.Client
-	drops    relay.Drops
+	// stopped names the accounts that could not be opened.
+	stopped []string
+	relay   *relay.Client
+	drops   relay.Drops
 	logins
 }
 
@@ -49,7 +49,7 @@ type member struct {
 	position int
 }
 
-// Open reads the accounts in a directory, and begins to dial the servers. Call Run once.
+// Open reads the accounts in a directory, and begins to dial the servers. An account that cannot be opened costs only itself. Call Run once.
 func Open(config Config) (_ *Bridge, err error) {
 	b := &Bridge{config: config, logins: logins{routes: map[grid.Route]member{}, prompt: make(chan struct{}, 1)}}
 	defer func() {
@@ -62,10 +62,14 @@ func Open(config Config) (_ *Bridge, err error) {
 		return nil, fmt.Errorf("%s has no account; add one with 'rebound bridge account'", config.Dir)
 	}
 	owners := map[string]string{}
+	var failures []error
 	for _, file := range files {
 		r, err := b.openAccount(Folder(filepath.Dir(file)))
-		if err != nil {
+		if errors.Is(err, errLocked) {
 			return nil, err
+		} else if err != nil {
+			failures, b.stopped = append(failures, err), append(b.stopped, filepath.Base(filepath.Dir(file)))
+			continue
 		}
 		b.accounts = append(b.accounts, r)
 		for _, t := range r.thermostats {
@@ -74,6 +78,12 @@ func Open(config Config) (_ *Bridge, err error) {
 			}
 			owners[t.Device] = r.name
 		}
+	}
+	if len(b.accounts) == 0 {
+		return nil, errors.Join(failures...)
+	}
+	for i, err := range failures {
+		config.Log.Error("an account is left out; mend it, and restart the bridge", "account", b.stopped[i], "error", err)
 	}
 	config.Upstream.Rotated, config.Upstream.Forgotten = b.checkAgain, b.checkAgain
 	b.relay = relay.Dial(config.Upstream, b, &b.drops)
@@ -88,19 +98,16 @@ func (b *Bridge) closeAccounts() (err error) {
 	return err
 }
 
-// Run works until ctx ends or a store fails, and then closes the bridge. Holds that have been written stay, and end on time.
+// Run works until ctx ends, and then closes the bridge. Holds that have been written stay, and end on time.
 func (b *Bridge) Run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		b.keepSignedIn(ctx)
-		return nil
-	})
+	var group sync.WaitGroup
+	group.Go(func() { b.keepSignedIn(ctx) })
 	for _, r := range b.accounts {
-		group.Go(func() error { return r.run(ctx, b.relay) })
+		group.Go(func() { r.run(ctx, b.relay) })
 	}
-	err := group.Wait()
+	group.Wait()
 	b.relay.Close()
-	return errors.Join(err, b.closeAccounts())
+	return b.closeAccounts()
 }
 
 // Served reports whether any server within reach can serve devices.
@@ -116,7 +123,9 @@ func (b *Bridge) Deliver(route grid.Route, payload []byte) {
 
 // Stats is an account's figures.
 type Stats struct {
-	Name                  string
+	Name string
+	// Sound says that it has been opened, and that its store works.
+	Sound                 bool
 	Thermostats, SignedIn int
 	account.Census
 	// Requests and Failures are totals since the start.
@@ -127,6 +136,9 @@ type Stats struct {
 func (b *Bridge) Stats() (all []Stats, drops map[relay.Drop]uint64) {
 	for _, r := range b.accounts {
 		all = append(all, *r.stats.Load())
+	}
+	for _, name := range b.stopped {
+		all = append(all, Stats{Name: name})
 	}
 	return all, b.drops.Counts()
 }

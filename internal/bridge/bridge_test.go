@@ -56,19 +56,19 @@ func TestMain(m *testing.M) {
 	}
 }
 
-// nodeDir makes a node's directory, in a role.
-func nodeDir(t testing.TB, role identity.NodeRole) string {
+// nodeDir makes a gateway's directory.
+func nodeDir(t testing.TB) string {
 	dir := filepath.Join(t.TempDir(), "cluster")
 	must(setup.Found(dir, setup.Cluster{Shards: 1, TimeZone: "UTC"}, []setup.Founder{{Name: "a", Addresses: must(setup.AddressesFrom("127.0.0.1"))}}))
 	dir = filepath.Join(dir, "a")
 	config := must(setup.LoadConfig(dir))
-	config.Role, config.Checksum = role, ""
+	config.Role, config.Checksum = identity.Gateway, ""
 	must(0, os.WriteFile(filepath.Join(dir, "config.json"), must(json.Marshal(config)), 0o600))
 	return dir
 }
 
 func TestAnAccountIsSavedOnlyWhenItIsInOrder(t *testing.T) {
-	dir, files := nodeDir(t, identity.Gateway), t.TempDir()
+	dir, files := nodeDir(t), t.TempDir()
 	file := func(text string) string {
 		f := must(os.CreateTemp(files, ""))
 		defer f.Close()
@@ -98,6 +98,7 @@ func TestAnAccountIsSavedOnlyWhenItIsInOrder(t *testing.T) {
 		{"--requests-per-min", "", "allowance"}, {"--requests-per-min", "NaN", "allowance"}, {"--step-f", "5", "--step-f"},
 		{"--secret-file", "", "--secret-file"}, {"--secret-file", file("hidden"), "api_key"}, {"--passwords", "", "d1 has no password"},
 		{"--thermostats", file("device_id\nd1\n"), "columns"}, {"--thermostats", file(header + "d1,101,perhaps\n"), "line 2"},
+		{"--thermostats", file(header + "d1,318324702718.0,no\n"), "saved as a number"},
 		{"--thermostats", file(header + "d1,101,no\nd1,102,no\n"), "d1"}, {"--thermostats", file(header + "d1,\"1,2\",no\n"), "thermostat_id"},
 	} {
 		if out, status := run("first", c[0], c[1]); status != 2 || !strings.Contains(out, c[2]) || strings.Contains(out, "hidden") {
@@ -108,7 +109,9 @@ func TestAnAccountIsSavedOnlyWhenItIsInOrder(t *testing.T) {
 	if _, err := node.open(); err == nil || !strings.Contains(err.Error(), "rebound bridge account") {
 		t.Errorf("with no account: %v", err)
 	}
-	run("first", "", "")
+	if out, status := run("first", "--thermostats", file("Device_ID;Thermostat_ID;Variable_Speed\r\nd1;101;No\r\n")); status != 0 {
+		t.Errorf("a spreadsheet's list gave: %s", out)
+	}
 	succeed(t, "", "bridge", "account", "first", "--dir", dir, "--requests-per-min", "200")
 	folder := must(bridge.FolderOf(dir, "first"))
 	if s := must(folder.Load()); s.RequestsPerMin != 200 || len(s.Thermostats) != 1 || s.Thermostats[0].Password != "p1" {
@@ -125,10 +128,43 @@ func TestAnAccountIsSavedOnlyWhenItIsInOrder(t *testing.T) {
 	}
 }
 
+func TestAnAccountThatCannotBeOpenedCostsOnlyItself(t *testing.T) {
+	node := alone{Dir: nodeDir(t), Relay: "127.0.0.1:1"}
+	for _, name := range []string{"a", "b"} {
+		must(0, must(bridge.FolderOf(node.Dir, name)).Save(oneEcobee(name), cloud.NewEcobee(1, time.UTC).Secret()))
+	}
+	must(0, os.WriteFile(filepath.Join(node.Dir, "accounts", "a", "account.json"), []byte("x"), 0o600))
+	b := must(node.open())
+	if stats, _ := b.Stats(); len(stats) != 2 || stats[0].Name != "b" || !stats[0].Sound || stats[1].Sound {
+		t.Errorf("%+v", stats)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	must(0, b.Run(ctx))
+}
+
+func TestWhatRootSavesBelongsToTheBridgesUser(t *testing.T) {
+	const user = 65534
+	dir := t.TempDir()
+	if os.Chown(dir, user, user) != nil {
+		t.Skip("it needs root")
+	}
+	must(0, must(bridge.FolderOf(dir, "a")).Save(oneEcobee("d1"), cloud.NewEcobee(1, time.UTC).Secret()))
+	must(0, filepath.Walk(dir, func(path string, info os.FileInfo, err error) error {
+		if err == nil && info.Sys().(*syscall.Stat_t).Uid != user {
+			t.Errorf("%s is root's", path)
+		}
+		return err
+	}))
+}
+
+func oneEcobee(device string) bridge.Settings {
+	return bridge.Settings{Driver: "ecobee", URL: "http://127.0.0.1:1", RequestsPerMin: 60, Thermostats: []bridge.Thermostat{{Device: device, ID: "101", Password: "-"}}}
+}
+
 func TestASecondBridgeIsToldOfTheFirst(t *testing.T) {
-	node := alone{Dir: nodeDir(t, identity.Gateway), Relay: "127.0.0.1:1"}
-	settings := bridge.Settings{Driver: "ecobee", URL: "http://127.0.0.1:1", RequestsPerMin: 60, Thermostats: []bridge.Thermostat{{Device: "d1", ID: "101", Password: "-"}}}
-	must(0, must(bridge.FolderOf(node.Dir, "a")).Save(settings, cloud.NewEcobee(1, time.UTC).Secret()))
+	node := alone{Dir: nodeDir(t), Relay: "127.0.0.1:1"}
+	must(0, must(bridge.FolderOf(node.Dir, "a")).Save(oneEcobee("d1"), cloud.NewEcobee(1, time.UTC).Secret()))
 	first := must(node.open())
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	second := exec.CommandContext(ctx, must(os.Executable()))
@@ -178,7 +214,7 @@ func (d *dispatcher) Reports(batch relay.Reports) bool {
 // BenchmarkABridge runs a bridge's own process through 40 minutes, in which every thermostat signs in, is read, and is written a hold.
 func BenchmarkABridge(b *testing.B) {
 	const thermostats, speed, lasts = 50_000, 10, 40 * protocol.OneMinute
-	maker, dir := cloud.NewEcobee(1, time.UTC), nodeDir(b, identity.Gateway)
+	maker, dir := cloud.NewEcobee(1, time.UTC), nodeDir(b)
 	server := httptest.NewServer(maker)
 	defer server.Close()
 	settings := bridge.Settings{Driver: "ecobee", URL: server.URL, RequestsPerMin: 20_000, AtOnce: 32}

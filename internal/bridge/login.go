@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/bridge/driver"
 	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/model/grid"
 )
@@ -113,6 +114,9 @@ func (b *Bridge) signIn(ctx context.Context, all bool) bool {
 					b.grant(member{r, i}, &grant)
 				case errors.Is(err, relay.ErrRefused):
 					b.grant(member{r, i}, nil)
+					if f, forgets := r.driver.(driver.Forgetful); forgets {
+						f.Excuse(i)
+					}
 					refusals.Add(1)
 					example.Store(t)
 				default:

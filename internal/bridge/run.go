@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/bridge/account"
 	"northmere.example/rebound/internal/bridge/driver"
@@ -28,6 +28,8 @@ const (
 	censusEvery     = time.Second
 	// complainEvery is how often each fault of an account is logged.
 	complainEvery = time.Minute
+	// A driver goes by the host's clock once the servers have not told the time for aloneAfter. A hold may have to be taken away without them.
+	aloneAfter = 2 * protocol.OneMinute
 )
 
 // ReportMessage is that of the debug line which has each report with news, as it is sent.
@@ -65,7 +67,7 @@ type outgoing struct {
 
 type replied struct {
 	request *account.Request
-	shown   []account.Shown
+	reply   account.Reply
 	err     error
 }
 
@@ -83,15 +85,14 @@ func (b *Bridge) openAccount(folder Folder) (_ *running, err error) {
 		return nil, err
 	}
 	config := account.Config{Epoch: protocol.Instant(r.clock.Scaled(time.Second)) * protocol.InstantOf(r.started) / 1000, Send: r.send, Members: make([]account.Member, count)}
-	for i := 0; i < count && err == nil; i++ {
-		t := &r.thermostats[i]
-		config.Members[i] = account.Member{Device: t.Device, Varies: t.Varies, Store: memoryOf{r.store, t.Device}}
-		config.Members[i].Memory, err = r.store.load(t.Device)
+	// A driver's files are taken to be as old as the store. Rebuilding those of an upgraded bridge would bring back holds that it had just taken away.
+	upgraded := false
+	for i, t := range r.thermostats {
+		memory, found := r.store.load(t.Device)
+		upgraded = upgraded || found && r.store.unsealed
+		config.Members[i] = account.Member{Device: t.Device, Varies: t.Varies, Store: memoryOf{r.store, t.Device}, Memory: memory, Copied: r.store.copied || !found}
 	}
-	if err == nil {
-		r.driver, config.Limits, err = makers[settings.Driver].open(folder, &settings, host{b.config.Zone, r.now, r.log})
-	}
-	if err != nil {
+	if r.driver, config.Limits, err = makers[settings.Driver].open(folder, &settings, host{b.config.Zone, r.now, r.log, r.store.copied && !upgraded}); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), r.store.close())
 	}
 	r.account, r.replies = account.New(config), make(chan replied, config.AtOnce)
@@ -101,10 +102,12 @@ func (b *Bridge) openAccount(folder Folder) (_ *running, err error) {
 
 func (r *running) timer() protocol.Millis { return r.clock.Scaled(time.Since(r.started)) }
 
-// now returns the dispatcher's time, or zero until it has told any.
+// now returns the dispatcher's time, or zero while that is waited for.
 func (r *running) now() protocol.Instant {
 	if began := protocol.Instant(r.began.Load()); began != 0 {
 		return began.Add(r.timer())
+	} else if r.timer() >= aloneAfter {
+		return r.clock.Now()
 	}
 	return 0
 }
@@ -112,9 +115,7 @@ func (r *running) now() protocol.Instant {
 func (r *running) receive(timer protocol.Millis, d *delivery) {
 	r.account.Receive(timer, d.position, d.downlink)
 	r.began.Store(int64(r.account.Began()))
-	if f, forgets := r.driver.(driver.Forgetful); forgets && (d.downlink.Time != 0 || d.downlink.Acknowledged.Version != 0) {
-		f.Vouch(d.position, d.downlink.Acknowledged)
-	}
+	driver.Overhear(r.driver, d.position, &d.downlink)
 }
 
 func (r *running) send(position int, report *protocol.Report, urgent bool) {
@@ -124,7 +125,7 @@ func (r *running) send(position int, report *protocol.Report, urgent bool) {
 }
 
 // run turns the loop until ctx ends. In each turn, what was decided is made durable before any of it is sent.
-func (r *running) run(ctx context.Context, upstream *relay.Client) error {
+func (r *running) run(ctx context.Context, upstream *relay.Client) {
 	var open sync.WaitGroup
 	defer open.Wait()
 	ticker := time.NewTicker(max(r.clock.Real(turnEvery), shortestTurn))
@@ -133,7 +134,7 @@ func (r *running) run(ctx context.Context, upstream *relay.Client) error {
 		ticked := false
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case reply := <-r.replies:
 			r.finish(reply)
 		case <-ticker.C:
@@ -154,7 +155,8 @@ func (r *running) run(ctx context.Context, upstream *relay.Client) error {
 		// A request whose time runs out here, as in a stalled disk or a paused process, is not sent late.
 		deadline := r.started.Add(r.clock.Real(timer) + max(r.clock.Real(requestTime), shortestRequest))
 		if err := r.store.commit(); err != nil {
-			return fmt.Errorf("account %s cannot save its plans: %w", r.name, err)
+			r.account.CannotSave()
+			r.complain(protocol.FaultBridgeStore, err)
 		}
 		for _, request := range requests {
 			r.requests++
@@ -170,35 +172,23 @@ func (r *running) run(ctx context.Context, upstream *relay.Client) error {
 func (r *running) ask(ctx context.Context, deadline time.Time, request *account.Request) replied {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	reply := replied{request: request}
-	switch e := request.Errand; {
-	case request.Surveys():
-		reply.shown, reply.err = r.driver.Survey(ctx)
-	case e.Kind == device.Write:
-		reply.err = r.driver.Write(ctx, request.Members[0], e.Entry)
-	case e.Kind == device.Remove:
-		reply.err = r.driver.Remove(ctx, request.Members[0], e.Entry)
-	default:
-		reply.shown, reply.err = r.driver.Look(ctx, request.Members)
-	}
-	return reply
+	reply, err := driver.Ask(ctx, r.driver, request)
+	return replied{request, reply, err}
 }
 
 func (r *running) finish(done replied) {
-	reply, members := account.Reply{Shown: done.shown}, done.request.Members
+	reply, members := done.reply, done.request.Members
 	if done.err != nil {
-		reply = account.Reply{Fault: protocol.FaultCloudDown}
-		if f, explained := errors.AsType[*driver.Failure](done.err); explained {
-			reply = f.Reply
-		}
 		r.failures++
 		r.complain(reply.Fault, done.err, members...)
 	}
 	for i, s := range reply.Shown {
-		if s.Fault != 0 && done.request.Surveys() {
-			r.complain(s.Fault, s.Cause, i)
-		} else if s.Fault != 0 {
-			r.complain(s.Fault, s.Cause, members[i])
+		position, fault := i, cmp.Or(s.Fault, s.Unfit, protocol.FaultCloudRejects)
+		if !done.request.Surveys() {
+			position = members[i]
+		}
+		if s.Cause != nil {
+			r.complain(fault, s.Cause, position)
 		}
 	}
 	r.account.Finish(r.timer(), done.request, reply)
@@ -212,7 +202,11 @@ func (r *running) complain(fault protocol.Fault, cause error, positions ...int) 
 	if r.complainedAt[fault] = time.Now(); len(positions) == 1 {
 		log = log.With("device", r.thermostats[positions[0]].Device)
 	}
-	log.Warn("the maker's cloud has failed", "error", cause)
+	if fault == protocol.FaultBridgeStore {
+		log.Error("the account's folder cannot be used, so its thermostats are not promised", "error", cause)
+	} else {
+		log.Warn("the maker's cloud has failed", "error", cause)
+	}
 }
 
 // post hands the reports to the relay.
@@ -234,7 +228,7 @@ func (r *running) post(ctx context.Context, upstream *relay.Client) {
 }
 
 func (r *running) count() {
-	s := Stats{Name: r.name, Thermostats: len(r.thermostats), Census: r.account.Census(r.timer()), Requests: r.requests, Failures: r.failures}
+	s := Stats{Name: r.name, Sound: r.store.failure() == nil, Thermostats: len(r.thermostats), Census: r.account.Census(r.timer()), Requests: r.requests, Failures: r.failures}
 	for i := range r.grants {
 		if r.grants[i].Load() != nil {
 			s.SignedIn++

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 
 	"northmere.example/rebound/internal/base/durable"
 )
@@ -27,6 +28,9 @@ type Folder string
 const accountsDir = "accounts"
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// spreadsheetNumber matches a serial number that a spreadsheet has given a fraction or an exponent.
+var spreadsheetNumber = regexp.MustCompile(`^(\d{6,}\.0+|\d[.,]\d+[Ee]\+\d+)$`)
 
 // FolderOf returns the folder of a named account in a node's directory.
 func FolderOf(dir, name string) (Folder, error) {
@@ -90,7 +94,7 @@ func (f Folder) Save(s Settings, secret []byte) error {
 		if err := makers[s.Driver].checkSecret(secret); err != nil {
 			return fmt.Errorf("give the account a secret with --secret-file: %w", err)
 		}
-		return durable.WriteJSON(f.path("account.json"), s) // a running bridge may be replacing the secret
+		return errors.Join(durable.WriteJSON(f.path("account.json"), s), f.giveToOwner()) // a running bridge may be replacing the secret
 	}
 	if err := makers[s.Driver].checkSecret(secret); err != nil {
 		return err
@@ -98,10 +102,27 @@ func (f Folder) Save(s Settings, secret []byte) error {
 	if err := durable.MkdirAll(string(f)); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(f.secretPath(), secret); err != nil {
+	err := durable.WriteFile(f.secretPath(), secret)
+	if err == nil {
+		err = durable.WriteJSON(f.path("account.json"), s)
+	}
+	return errors.Join(err, f.giveToOwner())
+}
+
+// giveToOwner hands what root has written to the user whose node's directory it is in, since only a file's owner can read it.
+func (f Folder) giveToOwner() error {
+	accounts := filepath.Dir(string(f))
+	node, err := os.Stat(filepath.Dir(accounts))
+	if err != nil || os.Geteuid() != 0 {
 		return err
 	}
-	return durable.WriteJSON(f.path("account.json"), s)
+	owner := node.Sys().(*syscall.Stat_t)
+	for _, path := range []string{accounts, string(f), f.secretPath(), f.path("account.json")} {
+		if owner.Uid != 0 {
+			err = errors.Join(err, os.Lchown(path, int(owner.Uid), int(owner.Gid)))
+		}
+	}
+	return err
 }
 
 func (s *Settings) check() error {
@@ -148,6 +169,9 @@ func (s *Settings) ListThermostats(file []byte) error {
 		if varies != "yes" && varies != "no" {
 			return fmt.Errorf("variable_speed must be yes or no, and is %q", cells[2])
 		}
+		if spreadsheetNumber.MatchString(cells[1]) {
+			return fmt.Errorf("thermostat_id %s has been saved as a number; format its column as text, and save the list again", cells[1])
+		}
 		s.Thermostats = append(s.Thermostats, Thermostat{cells[0], cells[1], varies == "yes", passwords[cells[0]]})
 		return nil
 	})
@@ -169,9 +193,17 @@ func (s *Settings) TakePasswords(file []byte) error {
 
 // readRows visits the cells of some columns in each row.
 func readRows(file []byte, columns []string, visit func(cells []string) error) error {
-	rows, err := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(file, []byte("\ufeff")))).ReadAll()
+	table := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(file, []byte("\ufeff"))))
+	header, _, _ := bytes.Cut(file, []byte("\n"))
+	if i := bytes.IndexAny(header, ",;\t"); i >= 0 { // spreadsheets save with any of these
+		table.Comma = rune(header[i])
+	}
+	rows, err := table.ReadAll()
 	if err != nil {
 		return err
+	}
+	for i := 0; len(rows) > 0 && i < len(rows[0]); i++ {
+		rows[0][i] = strings.ToLower(strings.TrimSpace(rows[0][i]))
 	}
 	at := make([]int, len(columns))
 	for i, column := range columns {

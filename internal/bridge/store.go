@@ -6,53 +6,131 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sys/unix"
 
 	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/base/durable"
 )
 
 // store keeps the memories of an account's thermostats. Saves are gathered, and share one write to the disk.
 // It also locks the account's folder against a second bridge.
+//
+// One that fails keeps nothing from then on. Its bridge can go on, as one with an empty store can.
 type store struct {
+	dir   string
+	log   *slog.Logger
 	db    *pebble.DB
 	batch *pebble.Batch
+	// copied says that it is not known to be the very one that the account's last bridge used.
+	copied bool
+	// unsealed says that it is from version 0.8, which could not tell, or is empty.
+	unsealed bool
+	failed   atomic.Pointer[error]
 }
 
+// A copy of a file has another time of its last change, which no program can set. So a store has a file, and that file's time under a key that is no device's.
+const sealFile, sealKey = "SEAL", "\x00seal"
+
+var errLocked = errors.New("another bridge is running")
+
+// openStore fails only with errLocked.
 func openStore(dir string, log *slog.Logger) (*store, error) {
+	s := &store{dir: dir, log: log, copied: true}
 	// Older formats take damage in the middle of the write-ahead log for its end.
-	db, err := pebble.Open(dir, &pebble.Options{Logger: storeLog{log}, FormatMajorVersion: pebble.FormatTableFormatV6})
+	db, err := pebble.Open(dir, &pebble.Options{Logger: s, FormatMajorVersion: pebble.FormatTableFormatV6})
 	if errors.Is(err, syscall.EAGAIN) {
-		return nil, fmt.Errorf("another bridge is running from %s", dir)
+		return nil, fmt.Errorf("%w from %s", errLocked, dir)
 	} else if err != nil {
-		return nil, fmt.Errorf("opening %s: %w; if it is damaged, it may be deleted", dir, err)
+		s.fail(err)
+		return s, nil
 	}
-	return &store{db, db.NewBatch()}, nil
+	s.db, s.batch = db, db.NewBatch()
+	var sealed string
+	if s.unsealed = !s.get(sealKey, &sealed); s.unsealed || sealed != s.seal() {
+		// The seal is stored with the memories that say so.
+		s.fail(durable.WriteFile(filepath.Join(dir, sealFile), nil))
+		s.set(sealKey, s.seal())
+	} else {
+		s.copied = false
+	}
+	return s, nil
 }
 
-func (s *store) load(id string) (m device.Memory, err error) {
-	value, closer, err := s.db.Get([]byte(id))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return m, nil
-	} else if err != nil {
-		return m, err
+func (s *store) seal() string {
+	var stat unix.Stat_t
+	if unix.Stat(filepath.Join(s.dir, sealFile), &stat) != nil {
+		return "none"
+	}
+	return fmt.Sprint(stat.Ctim.Nano())
+}
+
+// fail gives the store up, unless the error is nil.
+func (s *store) fail(err error) {
+	if err != nil && s.failed.CompareAndSwap(nil, new(fmt.Errorf("%s: %w; mend it or delete it, and restart the bridge", s.dir, err))) {
+		_ = os.Remove(filepath.Join(s.dir, sealFile)) // it falls behind from now on, which the dispatcher's word shows too
+	}
+}
+
+func (s *store) failure() error {
+	if err := s.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// get reports whether there is such a value. One that makes no sense costs only its own key.
+func (s *store) get(key string, into any) bool {
+	if s.failure() != nil {
+		return false
+	}
+	value, closer, err := s.db.Get([]byte(key))
+	if err != nil {
+		if !errors.Is(err, pebble.ErrNotFound) {
+			s.fail(err)
+		}
+		return false
 	}
 	defer closer.Close()
-	return m, json.Unmarshal(value, &m)
+	if err := json.Unmarshal(value, into); err != nil {
+		s.log.Error("a thermostat's memory is damaged, and is taken from the servers' record", "device", key, "error", err)
+		return false
+	}
+	return true
 }
 
-// commit returns once all that has been saved is on the disk.
+func (s *store) set(key string, value any) {
+	if text, err := json.Marshal(value); s.failure() == nil {
+		s.fail(errors.Join(err, s.batch.Set([]byte(key), text, nil)))
+	}
+}
+
+func (s *store) load(id string) (m device.Memory, found bool) {
+	if !s.get(id, &m) {
+		return device.Memory{}, false
+	}
+	return m, true
+}
+
+// commit returns nil once all that has been saved is on the disk.
 func (s *store) commit() error {
-	if s.batch.Empty() {
+	if s.failure() == nil && !s.batch.Empty() {
+		s.fail(errors.Join(s.batch.Commit(pebble.Sync), s.batch.Close()))
+		s.batch = s.db.NewBatch()
+	}
+	return s.failure()
+}
+
+func (s *store) close() error {
+	if s.failed.Load() != nil { // the database may be in any state, and the process is ending
 		return nil
 	}
-	err := errors.Join(s.batch.Commit(pebble.Sync), s.batch.Close())
-	s.batch = s.db.NewBatch()
-	return err
+	return errors.Join(s.batch.Close(), s.db.Close())
 }
-
-func (s *store) close() error { return errors.Join(s.batch.Close(), s.db.Close()) }
 
 // memoryOf is one thermostat's part of a store. What it saves is not durable until the next commit, and nothing leaves before that.
 type memoryOf struct {
@@ -60,21 +138,13 @@ type memoryOf struct {
 	id string
 }
 
-// Save implements device.Store.
+// Save implements device.Store. The next commit tells of any failure.
 func (m memoryOf) Save(memory *device.Memory) error {
-	value, err := json.Marshal(memory)
-	if err != nil {
-		return err
-	}
-	return m.batch.Set([]byte(m.id), value, nil)
+	m.set(m.id, memory)
+	return nil
 }
 
-type storeLog struct{ *slog.Logger }
-
-func (l storeLog) Infof(string, ...any)              {}
-func (l storeLog) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
-
-func (l storeLog) Fatalf(format string, args ...any) {
-	l.Errorf(format, args...)
-	os.Exit(1)
-}
+// Infof, Errorf and Fatalf implement pebble.Logger.
+func (s *store) Infof(string, ...any)              {}
+func (s *store) Errorf(format string, args ...any) { s.log.Error(fmt.Sprintf(format, args...)) }
+func (s *store) Fatalf(format string, args ...any) { s.fail(fmt.Errorf(format, args...)) }

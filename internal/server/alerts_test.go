@@ -32,6 +32,8 @@ func TestEachAlertFiresForOneClusterBesideAHealthyOne(t *testing.T) {
 		"GatewayDown":              {{`gateway_up gateway="g"`: "0"}},
 		"WorkerDown":               {{`worker_up worker="w"`: "0"}},
 		"GatewayLinkDown":          {{`gateway_links_down gateway="g"`: "1"}},
+		"CloudFailing":             {{`alarms code="cloud_throttles"`: "1"}, {`alarms code="bridge_cannot_save"`: "1"}},
+		"BridgeAccountFailing":     {{`bridge_account_sound account="a"`: "0"}},
 		"WebhookFailing":           {{"webhook_failing": "1"}},
 		"ShardWithoutOwner":        {{"groups_without_leader": "1"}},
 		"ClockDisagrees":           {{"clock_agrees": "0"}},

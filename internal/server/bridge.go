@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/bridge"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/edge/relay"
@@ -19,7 +19,7 @@ func RunBridge(ctx context.Context, dir string, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	zone, err := time.LoadLocation(n.config.Cluster.TimeZone)
+	zone, err := localtime.Zone(n.config.Cluster.TimeZone)
 	if err != nil {
 		return err
 	}
@@ -64,6 +64,8 @@ func (c bridgeCollector) Collect(out chan<- prometheus.Metric) {
 		} {
 			s.add(prometheus.GaugeValue, "bridge_thermostats", "An account's thermostats.", float64(count), prometheus.Labels{"account": a.Name, "state": state})
 		}
+		sound := map[bool]float64{true: 1}[a.Sound]
+		s.add(prometheus.GaugeValue, "bridge_account_sound", "1 if the account has been opened, and its store works.", sound, labels)
 		s.add(prometheus.GaugeValue, "bridge_notice_seconds", "The time that it would take to write a hold to every thermostat.", 60*float64(a.Notice), labels)
 		s.add(prometheus.CounterValue, "bridge_requests_total", "Requests to the maker's cloud.", float64(a.Requests), labels)
 		s.add(prometheus.CounterValue, "bridge_failures_total", "Those that failed.", float64(a.Failures), labels)

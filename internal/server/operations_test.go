@@ -98,9 +98,9 @@ func TestMetricsAndProfilesNeedARole(t *testing.T) {
 	must(u.admin.AddMember(u.ctx, schema.NewMember{Name: "w1", Address: "127.0.0.1", Worker: true}))(t)
 	metrics := strings.ReplaceAll(get("/metrics", viewer, http.StatusOK), `{gateway="g1"}`, "")
 	for _, name := range regexp.MustCompile(`rebound_\w+`).FindAllString(string(must(os.ReadFile("../../deploy/alerts.yml"))(t)), -1) {
-		// Drops have no series until there is one, nor has the utility's own certificate.
+		// Drops have no series until there is one, nor has the utility's own certificate. A bridge serves its own.
 		served := strings.Contains(metrics, "\n"+name+" ") || strings.Contains(metrics, "\n"+name+"{")
-		if !served && name != "rebound_dropped_total" && name != "rebound_api_certificate_expiry_timestamp_seconds" {
+		if !served && name != "rebound_bridge_account_sound" && name != "rebound_dropped_total" && name != "rebound_api_certificate_expiry_timestamp_seconds" {
 			t.Errorf("an alert rule uses %s, which is not served", name)
 		}
 	}

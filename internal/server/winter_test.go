@@ -206,7 +206,7 @@ func TestTheDashboardAndTheAlertsUseOnlyMetricsThatAreGiven(t *testing.T) {
 			t.Errorf("the metrics lack %s", line)
 		}
 	}
-	optional := []string{"rebound_gateway_up", "rebound_gateway_links_down", "rebound_worker_up", "rebound_dropped_total", "rebound_api_certificate_expiry_timestamp_seconds"}
+	optional := []string{"rebound_gateway_up", "rebound_gateway_links_down", "rebound_worker_up", "rebound_dropped_total", "rebound_bridge_account_sound", "rebound_api_certificate_expiry_timestamp_seconds"}
 	for _, file := range []string{"alerts.yml", "dashboard.json"} {
 		for _, name := range regexp.MustCompile(`rebound_\w+`).FindAllString(string(must(os.ReadFile("../../deploy/"+file))(t)), -1) {
 			if !strings.Contains(scraped, "# TYPE "+name+" ") && !slices.Contains(optional, name) {

@@ -19,6 +19,9 @@ import (
 // ReportEvery is the time between one thermostat's routine reports.
 const ReportEvery = 10 * protocol.Second
 
+// lateAnswer is the longest that the dispatcher is taken to need for an answer.
+const lateAnswer = 5 * protocol.OneMinute
+
 // Limits are what a maker allows.
 type Limits struct {
 	// PerMinute is the allowance of requests, and AtOnce the most that may be open.
@@ -36,6 +39,8 @@ type Member struct {
 	Varies bool
 	Store  device.Store
 	Memory device.Memory
+	// Copied says that the memory is empty or a copy, so that another bridge may have done things which it lacks.
+	Copied bool
 }
 
 // Config describes an account as its bridge starts, when the timer reads zero.
@@ -70,6 +75,8 @@ type thermostat struct {
 	sequence uint64
 	// asked has its last questions of the time. The answers to another bridge's come here too.
 	asked [2]uint64
+	// askAt is when it next asks, so as to be overheard.
+	askAt protocol.Millis
 
 	// online is as its cloud last said. It needs a look while the revision that was surveyed is not the one that was read.
 	online         bool
@@ -90,6 +97,9 @@ func New(config Config) *Account {
 	for i, m := range config.Members {
 		timed, _ := device.NewTimed(m.Varies, device.Boot{Tick: ReportEvery, Store: m.Store, Memory: m.Memory}) // it has a tick and a store
 		a.thermostats[i] = thermostat{Timed: timed, member: i, waiting: waiting{position: notQueued}}
+		if m.Copied {
+			a.thermostats[i].Copied()
+		}
 		lots[i] = lot(m.Device)<<32 | uint64(i)
 	}
 	slices.Sort(lots)
@@ -112,6 +122,10 @@ func lot(id string) uint64 {
 func (a *Account) Receive(timer protocol.Millis, member int, d protocol.Downlink) {
 	t := &a.thermostats[member]
 	if !slices.Contains(t.asked[:], d.TimeEcho) {
+		// Questions count milliseconds, so a late answer to one of its own is a little below the last.
+		if d.TimeEcho != 0 && t.asked[0]-d.TimeEcho > uint64(lateAnswer) {
+			t.Rival(timer)
+		}
 		d.Time, d.TimeEcho = 0, 0
 	}
 	if t.Receive(timer, &d) {
@@ -122,6 +136,9 @@ func (a *Account) Receive(timer protocol.Millis, member int, d protocol.Downlink
 	}
 	a.review(timer, t)
 }
+
+// CannotSave says that the thermostats' stores are no longer durable. None of them is promised from then on, and holds are still taken away.
+func (a *Account) CannotSave() { a.unsaved = true }
 
 // Began returns the dispatcher's time at which the timer read zero. It is zero until the dispatcher has told the time.
 func (a *Account) Began() protocol.Instant { return a.began }
@@ -142,12 +159,13 @@ func (a *Account) Tick(timer protocol.Millis) {
 func (a *Account) send(timer protocol.Millis, t *thermostat, urgent bool) {
 	const perMillisecond = 16
 	r := &a.report
-	if *r = (protocol.Report{}); t.doubted {
+	if *r = (protocol.Report{}); t.doubted || t.Replacing() && timer >= t.askAt {
 		t.AskTime(timer)
+		t.askAt = timer + device.AskWhileReplacing
 	}
 	t.FillReport(timer, r)
 	t.sequence = max(t.sequence+1, perMillisecond*uint64(a.config.Epoch.Add(timer)))
-	if r.Sequence, r.Leeway.Notice = t.sequence, a.notice(t.place); r.AskTime != 0 && r.AskTime != t.asked[0] {
+	if r.Sequence, r.Leeway.Notice = t.sequence, a.notice(timer, t.place); r.AskTime != 0 && r.AskTime != t.asked[0] {
 		t.asked = [2]uint64{r.AskTime, t.asked[0]}
 	}
 	if r.Fault == 0 {
@@ -170,7 +188,7 @@ type Census struct {
 
 // Census takes one.
 func (a *Account) Census(timer protocol.Millis) Census {
-	c := Census{Queued: a.changes.Len(), Notice: a.notice(len(a.thermostats))}
+	c := Census{Queued: a.changes.Len(), Notice: a.notice(timer, len(a.thermostats))}
 	for i := range a.thermostats {
 		t := &a.thermostats[i]
 		if a.faultOf(timer, t) != 0 {

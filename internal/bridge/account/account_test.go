@@ -11,7 +11,8 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-var seeds = flag.Uint64("seeds", 6, "how many seeds to try crashes and twins on")
+var seeds = flag.Uint64("seeds", 6, "how many seeds to try faults on")
+var firstSeed = flag.Uint64("first-seed", 0, "the first of them")
 
 // replan gives a home a new hold, another end, or none. It does not wait for answers.
 func (r *rig) replan(member int) {
@@ -45,7 +46,7 @@ func (r *rig) mishap() {
 	case 0, 1, 2:
 		b.Account, b.deadUntil = nil, r.within(minutes(1+r.dice.IntN(2)*20))
 		if r.chance(10) {
-			clear(b.stores)
+			b.wipe()
 		}
 	case 3:
 		b.cutOffUntil = r.within(minutes(40))
@@ -55,20 +56,43 @@ func (r *rig) mishap() {
 		h.offline = true
 		r.later.Add(r.within(minutes(45)), func() { h.offline, h.onlineAt = false, r.now })
 	default:
-		for _, p := range h.plans {
-			if h.wasHeld {
-				h.entries, h.dismissed, h.revision = nil, max(h.dismissed, p.End()), h.revision+1
-			}
-		}
+		r.dismiss(h)
 	}
 }
 
+// excuse lets a room restart with no booking, until its plans have ended.
+func (h *home) excuse() {
+	for _, p := range h.plans {
+		h.dismissed = max(h.dismissed, p.End())
+	}
+}
+
+// release frees a home with no booking.
+func (r *rig) release(member int) {
+	h := r.homes[member]
+	h.excuse()
+	plan := &protocol.Plan{Version: h.issued + 1, AdoptBy: h.dismissed}
+	h.issued, h.plans = plan.Version, append(h.plans, plan)
+	r.tell(h, "it is released")
+	r.send(member, protocol.Downlink{Plan: plan})
+}
+
+// dismiss has a resident end a hold that is running, and reports whether there was one.
+func (r *rig) dismiss(h *home) bool {
+	if h.wasHeld {
+		h.excuse()
+		h.entries, h.dismissals, h.revision = nil, h.dismissals+1, h.revision+1
+		r.tell(h, "its resident dismisses it")
+	}
+	return h.wasHeld
+}
+
 func TestNoRestartIsUnbookedThroughCrashesTwinsAndLateOrLostWrites(t *testing.T) {
-	for seed := range *seeds {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, seed, 12, 1+int(seed%3))
-			r.delay, r.losses, r.failures = []protocol.Millis{minutes(1), minutes(5) - 3*step}[seed/3%2], 10, 5
+			r.delay, r.losses, r.failures = []protocol.Millis{minutes(1), minutes(5) - 3*r.step}[seed/3%2], 10, 5
 			r.run(8*protocol.Hour, func() {
 				if r.dice.IntN(60) == 0 {
 					r.replan(r.dice.IntN(len(r.homes)))
@@ -81,7 +105,7 @@ func TestNoRestartIsUnbookedThroughCrashesTwinsAndLateOrLostWrites(t *testing.T)
 			r.losses, r.failures = 0, 0
 			r.run(12 * protocol.Hour)
 			for i, h := range r.homes {
-				if h.offered() != nil && h.report.Declined < h.issued || len(h.entries) > 0 { // one that lost its disk is not believed until it holds a plan
+				if len(h.entries) > 0 || slices.ContainsFunc(r.bridges, func(b *bridge) bool { return b.stores[i].Memory.Writing.Plan != nil }) {
 					t.Errorf("home %d has not settled: %s", i, h)
 				}
 				r.issue(i, r.holdIn(8, 60))
@@ -231,7 +255,7 @@ func TestABridgeWithAnEmptyStoreSoonAnswersForAHoldThatItTakesBack(t *testing.T)
 	r, h := withOneHold(t, 120)
 	b := r.bridges[0]
 	b.Account, b.deadUntil = nil, r.now.Add(minutes(5))
-	clear(b.stores)
+	b.wipe()
 	r.issue(0, protocol.Hold{})
 	if r.run(minutes(15)); len(h.entries) > 0 || h.held != h.issued {
 		t.Error(h)

@@ -20,14 +20,19 @@ type Reply struct {
 // Shown is what a cloud says of one thermostat.
 type Shown struct {
 	// Fault is why it says nothing, or zero. Cause has the details, for the log.
-	Fault  protocol.Fault
-	Cause  error
+	Fault protocol.Fault
+	Cause error
+	// Online says that its holds can be seen and changed.
 	Online bool
+	// Unfit comes from a look, and is why it should not be promised all the same, or zero. Taking a hold away needs no reading.
+	Unfit protocol.Fault
+	// Rejected comes from a look too, and says that the cloud has refused a change since the last.
+	Rejected bool
 	// Revision comes from a survey. It changes whenever a look would show anything new.
 	Revision string
 	// Doubted comes from a survey too, and asks for the dispatcher's word on what has been acknowledged.
 	Doubted bool
-	// View comes from a look, unless the cloud cannot yet tell which holds the thermostat has. Its Asked is not used.
+	// View comes from a look. Its Asked is not used.
 	View *device.View
 	// Readings are in order, and may repeat earlier ones.
 	Readings []device.Reading
@@ -38,6 +43,10 @@ const (
 	failuresToProbe = 3
 	patience        = protocol.OneMinute
 	longestPause    = 30 * protocol.Second
+	// The cloud is left alone for as long as it asks, up to longestWait. While a room may be held that is heldWait, since its hold may have to go.
+	longestWait, heldWait = protocol.Hour, 5 * protocol.OneMinute
+	// A thermostat whose last reading is older than staleAfter is not promised.
+	staleAfter = 45 * protocol.OneMinute
 	// A thermostat that fails by itself rests for shortestRest, and twice as long for each further strike, up to mostStrikes.
 	shortestRest = 2 * protocol.Second
 	mostStrikes  = 7
@@ -50,17 +59,39 @@ const (
 
 // health is that of the cloud as a whole.
 type health struct {
-	// failures counts the requests that have failed in a row, since failingSince. Fault is why the last did.
-	failures     int
-	failingSince protocol.Millis
-	fault        protocol.Fault
+	// streak is of all requests, and changeStreak of writes and removals that were refused for no fault of their thermostats.
+	streak
+	changeStreak streak
+	// barredUntil is when the last wait ends that the cloud has asked for, and barred says that this is longer than patience.
+	barredUntil protocol.Millis
+	barred      bool
+	// surveysFail says that the last failure was a survey's, and unsaved that the stores have failed.
+	surveysFail, unsaved bool
+}
+
+// streak counts the requests that have failed in a row, from since until last. Fault is why the last did.
+type streak struct {
+	failures    int
+	since, last protocol.Millis
+	fault       protocol.Fault
+}
+
+func (s *streak) add(timer protocol.Millis, fault protocol.Fault) {
+	if s.failures == 0 {
+		s.since = timer
+	}
+	s.failures, s.last, s.fault = s.failures+1, timer, fault
+}
+
+func (s *streak) lasts(timer protocol.Millis) bool {
+	return s.failures >= failuresToProbe && timer-s.since >= patience
 }
 
 // trouble is one thermostat's.
 type trouble struct {
 	// strikes counts the requests for it that have failed in a row, and fault is why, once that is known to be its own doing.
 	strikes                   uint
-	fault                     protocol.Fault
+	fault, unfit              protocol.Fault
 	restsUntil, rejectedUntil protocol.Millis
 	// refusals counts the writes and removals that have failed in a row, the last at refusedAt. A look that succeeds says nothing of those.
 	refusals  int
@@ -70,19 +101,31 @@ type trouble struct {
 // faultOf returns what a thermostat should report of its route.
 func (a *Account) faultOf(timer protocol.Millis, t *thermostat) protocol.Fault {
 	switch {
-	case a.failures >= failuresToProbe && timer-a.failingSince >= patience:
+	case a.lasts(timer), a.barred && timer < a.barredUntil+patience && a.failures > 0:
 		return a.fault
-	case t.fault == 0 && (timer < t.rejectedUntil || t.refusals >= failuresToProbe && timer < t.refusedAt+rejectedFor):
+	case a.barred && timer < a.barredUntil:
+		return protocol.FaultCloudThrottles
+	case a.changeStreak.lasts(a.changeStreak.last) && timer < a.changeStreak.last+rejectedFor:
+		return a.changeStreak.fault
+	case t.fault != 0:
+		return t.fault
+	case timer < t.rejectedUntil || t.refusals >= failuresToProbe && timer < t.refusedAt+rejectedFor:
 		return protocol.FaultCloudRejects
+	case !t.online:
+		return 0
+	case a.unsaved:
+		return protocol.FaultBridgeStore
+	case t.unfit == 0 && t.ReadAt() != 0 && t.Now(timer).Sub(t.ReadAt()) > staleAfter:
+		return protocol.FaultCloudGarbled
 	}
-	return t.fault
+	return t.unfit
 }
 
 // Finish takes the reply to a request.
 func (a *Account) Finish(timer protocol.Millis, r *Request, reply Reply) {
 	a.open, a.surveying = a.open-1, false
 	// These say nothing about the thermostats.
-	general := r.Surveys() || reply.Fault == protocol.FaultCloudLogin || reply.Fault == protocol.FaultCloudThrottles
+	general := r.Surveys() || r.probes || reply.Fault == protocol.FaultCloudLogin || reply.Fault == protocol.FaultCloudThrottles
 	if a.keepPace(timer, r, reply, general); r.Surveys() && reply.Fault == 0 {
 		a.takeSurvey(timer, reply.Shown)
 	}
@@ -92,9 +135,15 @@ func (a *Account) Finish(timer protocol.Millis, r *Request, reply Reply) {
 			t.Unsent(timer, r.Errand)
 		}
 		if changes := r.Errand.Kind != device.Look; changes && reply.Fault == 0 {
-			t.refusals = 0
+			t.refusals, a.changeStreak = 0, streak{}
+			t.Accepted(timer, r.Errand)
 		} else if changes && !general {
 			t.refusals, t.refusedAt = t.refusals+1, timer
+		} else if changes {
+			if timer >= a.changeStreak.last+rejectedFor {
+				a.changeStreak = streak{}
+			}
+			a.changeStreak.add(timer, reply.Fault)
 		}
 		switch {
 		case reply.Fault != 0 && general:
@@ -110,8 +159,11 @@ func (a *Account) Finish(timer protocol.Millis, r *Request, reply Reply) {
 func (a *Account) keepPace(timer protocol.Millis, r *Request, reply Reply, general bool) {
 	const memory = 20 // requests
 	if reply.Fault == 0 {
-		if a.failures = 0; !r.Surveys() {
+		if !r.Surveys() {
 			a.latency += (float64(timer-r.sent) - a.latency) / memory
+		}
+		if !r.Surveys() || a.surveysFail || a.failures < failuresToProbe || a.soundest() == nil { // a survey does not show that looks work
+			a.failures = 0
 		}
 		if a.changes.Len() > 0 { // a success at leisure shows nothing of the limit
 			a.gap = max(a.gap*recovery, a.leastGap())
@@ -122,15 +174,31 @@ func (a *Account) keepPace(timer protocol.Millis, r *Request, reply Reply, gener
 	if !general && reply.Fault != protocol.FaultCloudDown {
 		return
 	}
-	if a.failures == 0 {
-		a.failingSince = timer
-	}
-	if a.failures, a.fault = a.failures+1, reply.Fault; reply.Fault == protocol.FaultCloudThrottles && a.failures == 1 {
+	a.surveysFail = r.Surveys()
+	if a.add(timer, reply.Fault); reply.Fault == protocol.FaultCloudThrottles && a.failures == 1 {
 		a.gap = min(a.gap*slowing, slowest*a.leastGap())
 		a.sureGap = a.gap
 	}
 	pause := min(protocol.Second/4<<min(a.failures, 10), longestPause)
-	a.nextAt = max(a.nextAt, float64(timer+max(pause, min(reply.Wait, protocol.Hour))))
+	wait := min(reply.Wait, longestWait)
+	if wait > heldWait && a.anyHeld(timer, wait) {
+		wait = heldWait
+	}
+	if timer+wait >= a.barredUntil {
+		a.barredUntil, a.barred = timer+wait, wait >= patience
+	}
+	a.nextAt = max(a.nextAt, float64(timer+max(pause, wait)))
+}
+
+// anyHeld reports whether some room may be held within a time from now.
+func (a *Account) anyHeld(timer, within protocol.Millis) bool {
+	for i := range a.thermostats {
+		t := &a.thermostats[i]
+		if now := t.Now(timer); t.Writing() != nil || t.Plan() != nil && (now == 0 || t.Hold().From <= now.Add(within).Minute()) {
+			return true
+		}
+	}
+	return false
 }
 
 // strike takes the failure of a request for a thermostat. Alone says that it concerned no other.
@@ -167,19 +235,19 @@ func (a *Account) takeLook(timer protocol.Millis, r *Request, i int, s *Shown) {
 	if t.strikes, t.fault, t.online = 0, 0, s.Online; !s.Online {
 		return
 	}
-	if t.read = r.revisions[i]; s.View == nil {
+	view, plan := *s.View, t.Writing()
+	view.Asked, t.read, t.unfit = r.sent, r.revisions[i], s.Unfit
+	if s.Rejected || plan != nil && !view.Unsure && slices.ContainsFunc(view.Entries, func(e device.Entry) bool {
+		return e.Version == plan.Version && !e.Keeps(plan.Hold, t.Now(timer).Minute())
+	}) {
+		t.rejectedUntil = timer + rejectedFor
+	}
+	if t.See(timer, view) {
+		t.Step(timer)
+		a.send(timer, t, true)
+	}
+	if view.Unsure && t.Next(timer).Kind == device.Look { // another look at once would show no more
 		t.restsUntil = timer + ReportEvery
-	} else {
-		view, plan := *s.View, t.Writing()
-		if view.Asked = r.sent; plan != nil && slices.ContainsFunc(view.Entries, func(e device.Entry) bool {
-			return e.Version == plan.Version && !e.Keeps(plan.Hold, t.Now(timer).Minute())
-		}) {
-			t.rejectedUntil = timer + rejectedFor
-		}
-		if t.See(timer, view) {
-			t.Step(timer)
-			a.send(timer, t, true)
-		}
 	}
 	for _, reading := range s.Readings {
 		if t.Read(reading) {

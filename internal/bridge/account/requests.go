@@ -15,6 +15,8 @@ type Request struct {
 	Errand device.Errand
 
 	sent protocol.Millis
+	// probes says that it is a look which only tries whether the cloud works.
+	probes bool
 	// revisions are the members' as they had been surveyed then.
 	revisions []string
 }
@@ -44,6 +46,8 @@ type pace struct {
 	// surveyAt is when the next survey is due. A survey goes alone.
 	surveyAt  protocol.Millis
 	surveying bool
+	// probed is the member that was last looked at to try the cloud.
+	probed int
 	// lookedLast says that the last request was a look which no write waited for.
 	lookedLast bool
 }
@@ -62,13 +66,14 @@ func (a *Account) lookAhead() int {
 
 // notice returns the time in which every thermostat up to a place can be written. Writes go in the order of their deadlines,
 // so any set of plans that each give their own thermostat's notice can all be written in time, whichever shards made them.
-func (a *Account) notice(place int) protocol.Minute {
+func (a *Account) notice(timer protocol.Millis, place int) protocol.Minute {
 	const looksBack = 3
 	batch, cost := float64(a.config.Batch), a.cost()
 	routine := float64(len(a.thermostats))/batch/float64(readingsEvery) + 1/float64(a.config.SurveyEvery) + 1/float64(lookWait)
 	requests := 1 + 1/float64(a.lookAhead()) + looksBack/batch
+	wait := float64(place)*requests*cost/max(1-routine*cost, 0.5) + float64(max(a.barredUntil-timer, 0))
 	// The first half minute is within what every plan allows for its delivery.
-	return protocol.Minute(min(float64(place)*requests*cost/max(1-routine*cost, 0.5)/float64(protocol.OneMinute)+0.5, float64(protocol.Horizon)))
+	return protocol.Minute(min(wait/float64(protocol.OneMinute)+0.5, float64(protocol.Horizon)))
 }
 
 const notQueued = -1
@@ -171,8 +176,12 @@ func (a *Account) Next(timer protocol.Millis) *Request {
 }
 
 func (a *Account) choose(timer protocol.Millis) *Request {
-	// While everything fails, only surveys try the cloud. A write whose fate is unknown would stay open for minutes.
+	// While everything fails, only surveys and single looks try the cloud. A write whose fate is unknown would stay open for minutes.
 	if timer >= a.surveyAt || a.failures >= failuresToProbe {
+		if t := a.soundest(); timer < a.surveyAt && t != nil {
+			a.probed = t.member
+			return &Request{Members: []int{t.member}, Errand: device.Errand{Kind: device.Look}, probes: true}
+		}
 		if a.surveying = a.open == 0; !a.surveying {
 			return nil
 		}
@@ -196,6 +205,18 @@ func (a *Account) choose(timer protocol.Millis) *Request {
 		a.review(timer, first)
 	}
 	return a.lookAt(members)
+}
+
+// soundest returns the next in turn of the idle thermostats that have failed least, or nil. It looks no further than a batch of them.
+func (a *Account) soundest() (best *thermostat) {
+	for i, tried := 1, 0; i <= len(a.thermostats) && tried < a.config.Batch; i++ {
+		if t := &a.thermostats[(a.probed+i)%len(a.thermostats)]; t.online && !t.busy {
+			if tried++; best == nil || t.strikes < best.strikes {
+				best = t
+			}
+		}
+	}
+	return best
 }
 
 // firstChange returns the thermostat whose change is due soonest, or nil.

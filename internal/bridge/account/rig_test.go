@@ -10,6 +10,7 @@ import (
 
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/bridge/account"
+	"northmere.example/rebound/internal/bridge/driver"
 	"northmere.example/rebound/internal/verify/sim/timed"
 	"northmere.example/rebound/protocol"
 )
@@ -17,23 +18,27 @@ import (
 const (
 	begins  protocol.Minute = 30_000_000
 	restart protocol.Minute = 30
-	step                    = protocol.Second
 )
 
 // rig is a dispatcher, a cloud, its thermostats and some bridges, in virtual time.
 type rig struct {
 	*testing.T
-	dice    *rand.Rand
-	now     protocol.Instant
+	dice *rand.Rand
+	now  protocol.Instant
+	step protocol.Millis
+	// maker is nil unless a real driver speaks to the cloud.
+	maker   maker
 	later   timed.Queue[func()]
 	limits  account.Limits
 	homes   []*home
 	bridges []*bridge
 	// The cloud takes up to delay to pass a write on. It loses so many of them, and so many of its answers, in a hundred.
-	delay             protocol.Millis
-	losses, failures  int
-	downUntil         protocol.Instant
-	allowance         int
+	delay            protocol.Millis
+	losses, failures int
+	downUntil        protocol.Instant
+	allowance        int
+	// refuse, if not nil, may fail a request.
+	refuse            func(*account.Request) account.Reply
 	requests          []protocol.Instant
 	refs, throttlings int
 }
@@ -51,32 +56,40 @@ type home struct {
 	wasHeld   bool
 	dismissed protocol.Minute
 	story     []string
+	// removedAt has when a removal of each hold was last sent.
+	removedAt map[protocol.Version]protocol.Instant
 
 	// plans are those that are charged.
 	plans                  []*protocol.Plan
 	issued, held, declined protocol.Version
 	overriddenUntil        protocol.Minute
 	report                 protocol.Report
+	recorded               uint32
+	// overrides counts those in the record, and dismissals the holds that its resident has ended.
+	overrides, dismissals int
 	// risingUntil is when the restart ends that began at rose.
 	rose, risingUntil protocol.Minute
 }
 
 type bridge struct {
 	*account.Account
-	stores      []device.RAMStore
+	stores []device.RAMStore
+	// copied says that the stores are empty or a copy.
+	copied      bool
+	driver      driver.Driver
 	booted      protocol.Instant
 	deadUntil   protocol.Instant
 	cutOffUntil protocol.Instant
 }
 
 func newRig(t *testing.T, seed uint64, homes, bridges int) *rig {
-	r := &rig{T: t, dice: rand.New(rand.NewPCG(seed, 77)), now: begins.Start(), delay: protocol.Second}
+	r := &rig{T: t, dice: rand.New(rand.NewPCG(seed, 77)), now: begins.Start(), step: protocol.Second, delay: protocol.Second}
 	r.limits = account.Limits{PerMinute: 60, AtOnce: 2, Batch: 25, SurveyEvery: 3 * protocol.OneMinute}
 	for range homes {
-		r.homes = append(r.homes, &home{setpoint: 2000})
+		r.homes = append(r.homes, &home{setpoint: 2000, removedAt: map[protocol.Version]protocol.Instant{}})
 	}
 	for range bridges {
-		r.bridges = append(r.bridges, &bridge{stores: make([]device.RAMStore, homes)})
+		r.bridges = append(r.bridges, &bridge{stores: make([]device.RAMStore, homes), copied: true})
 	}
 	return r
 }
@@ -101,14 +114,23 @@ func (r *rig) boot(b *bridge) {
 		}
 	}}
 	for i := range b.stores {
-		config.Members = append(config.Members, account.Member{Device: strconv.Itoa(i), Store: &b.stores[i], Memory: b.stores[i].Memory})
+		config.Members = append(config.Members, account.Member{Device: strconv.Itoa(i), Store: &b.stores[i], Memory: b.stores[i].Memory, Copied: b.copied})
 	}
-	b.Account, b.booted = account.New(config), r.now
+	if b.Account, b.booted = account.New(config), r.now; r.maker != nil {
+		b.driver = r.maker.open(b)
+	}
+	b.copied = false
+}
+
+// wipe loses a bridge's stores.
+func (b *bridge) wipe() {
+	clear(b.stores)
+	b.copied = true
 }
 
 // run lets time pass, and calls each at every step.
 func (r *rig) run(d protocol.Millis, each ...func()) {
-	for end := r.now.Add(d); r.now < end && !r.Failed(); r.now = r.now.Add(step) {
+	for end := r.now.Add(d); r.now < end && !r.Failed(); r.now = r.now.Add(r.step) {
 		for r.later.Next() <= r.now {
 			r.later.Take()()
 		}
@@ -121,15 +143,21 @@ func (r *rig) run(d protocol.Millis, each ...func()) {
 				for request := a.Next(r.now.Sub(b.booted)); request != nil; request = a.Next(r.now.Sub(b.booted)) {
 					if e := request.Errand; e.Kind > device.LookFirst {
 						r.tell(r.homes[request.Members[0]], "bridge %d writes (%t) or removes %d", slices.Index(r.bridges, b), e.Kind == device.Write, e.Entry.Version)
+						if e.Kind == device.Remove {
+							r.homes[request.Members[0]].removedAt[e.Entry.Version] = r.now
+						}
 					}
-					reply := r.serve(request)
-					r.later.Add(r.now.Add(step), func() {
+					reply := r.serve(b, request)
+					r.later.Add(r.now.Add(r.step), func() {
 						if b.Account == a {
 							a.Finish(r.now.Sub(b.booted), request, reply)
 						}
 					})
 				}
 			}
+		}
+		if r.maker != nil {
+			r.maker.live()
 		}
 		for i, h := range r.homes {
 			r.audit(i, h)
@@ -141,10 +169,19 @@ func (r *rig) run(d protocol.Millis, each ...func()) {
 }
 
 // serve is the cloud.
-func (r *rig) serve(request *account.Request) (reply account.Reply) {
+func (r *rig) serve(b *bridge, request *account.Request) (reply account.Reply) {
+	if r.maker != nil {
+		reply, _ = driver.Ask(r.Context(), b.driver, request) // the reply has the fault
+		return reply
+	}
 	r.requests = append(slices.DeleteFunc(r.requests, func(at protocol.Instant) bool { return r.now.Sub(at) >= protocol.OneMinute }), r.now)
 	if most := int(r.limits.PerMinute) * len(r.bridges); len(r.requests) > most+2*len(r.bridges) {
 		r.Errorf("%d requests came in a minute", len(r.requests))
+	}
+	if r.refuse != nil {
+		if reply := r.refuse(request); reply.Fault != 0 {
+			return reply
+		}
 	}
 	switch {
 	case r.allowance > 0 && len(r.requests) > r.allowance:
@@ -161,7 +198,7 @@ func (r *rig) serve(request *account.Request) (reply account.Reply) {
 	case request.Errand.Kind == device.Look:
 		for _, i := range request.Members {
 			h := r.homes[i]
-			view := &device.View{Online: r.now.Sub(h.onlineAt), Entries: slices.Clone(h.entries), Setpoint: h.setpoint}
+			view := &device.View{Online: r.now.Sub(h.onlineAt), Adds: true, Entries: slices.Clone(h.entries), Setpoint: h.setpoint}
 			reply.Shown = append(reply.Shown, account.Shown{Fault: h.fault, Online: !h.offline, View: view})
 		}
 	case request.Errand.Kind == device.Remove && r.homes[request.Members[0]].keepsHold:
@@ -196,7 +233,7 @@ func (r *rig) pass(h *home, errand device.Errand) {
 func (r *rig) hear(member int, report *protocol.Report) {
 	h := r.homes[member]
 	h.report = *report
-	known := report.Held == h.held || slices.ContainsFunc(h.plans, func(p *protocol.Plan) bool { return p.Version == report.Held })
+	known := report.Held == h.held || len(h.plans) == 0 || report.Held < h.plans[0].Version || slices.ContainsFunc(h.plans, func(p *protocol.Plan) bool { return p.Version == report.Held })
 	if report.Held >= h.held && known {
 		h.held, h.declined = report.Held, max(h.declined, report.Declined)
 		h.plans = slices.DeleteFunc(h.plans, func(p *protocol.Plan) bool {
@@ -204,12 +241,21 @@ func (r *rig) hear(member int, report *protocol.Report) {
 		})
 	}
 	d := protocol.Downlink{TimeEcho: report.AskTime}
+	for _, note := range report.Notes {
+		if note.Number > h.recorded && note.Kind == protocol.NoteOverride {
+			h.overriddenUntil, h.overrides = max(h.overriddenUntil, note.Until), h.overrides+1
+			r.tell(h, "an override until %d is recorded", note.Until-begins)
+		}
+		h.recorded = max(h.recorded, note.Number)
+		d.Recorded = h.recorded
+	}
 	if report.AskTime != 0 {
 		d.Time = r.now
 	}
-	for _, note := range report.Notes {
-		if d.Recorded = note.Number; note.Kind == protocol.NoteOverride {
-			h.overriddenUntil = max(h.overriddenUntil, note.Until)
+	if d.Time != 0 || report.Held < h.held {
+		d.Acknowledged = protocol.Acknowledged{Version: h.held, Issued: h.issued, Recorded: h.recorded, OverriddenUntil: h.overriddenUntil}
+		for _, p := range h.plans {
+			d.Acknowledged.Charge(p, r.now.Minute())
 		}
 	}
 	if plan := h.offered(); plan != nil && max(report.Held, report.Declined) < plan.Version {
@@ -232,6 +278,7 @@ func (r *rig) send(member int, d protocol.Downlink) {
 		r.later.Add(r.now, func() {
 			if b.Account != nil && r.now >= b.cutOffUntil {
 				b.Receive(r.now.Sub(b.booted), member, d)
+				driver.Overhear(b.driver, member, &d)
 			}
 		})
 	}
@@ -269,6 +316,9 @@ func (r *rig) holdIn(from, until protocol.Minute) protocol.Hold {
 // audit sets what a thermostat does against what is charged: it is held only under a plan, and each restart is booked for as long as it lasts.
 func (r *rig) audit(member int, h *home) {
 	now := r.now.Minute()
+	for len(h.plans) > 0 && max(h.plans[0].End(), h.plans[0].AdoptBy) <= now { // as the ledger forgets them
+		h.plans = h.plans[1:]
+	}
 	if n := len(h.entries); n > 0 {
 		h.entries = slices.DeleteFunc(h.entries, func(e device.Entry) bool { return e.Hold.Until <= now })
 		h.revision += n - len(h.entries)

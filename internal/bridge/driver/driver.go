@@ -3,6 +3,7 @@ package driver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 
@@ -19,8 +20,9 @@ type Driver interface {
 	// Look returns what each of some thermostats shows.
 	Look(ctx context.Context, thermostats []int) ([]account.Shown, error)
 	// Write adds an entry to a thermostat, and Remove takes one that it has shown away. Neither need have landed on return.
+	// A driver that repeats a removal must not let it land from landBy on, unless that is zero.
 	Write(ctx context.Context, thermostat int, e device.Entry) error
-	Remove(ctx context.Context, thermostat int, e device.Entry) error
+	Remove(ctx context.Context, thermostat int, e device.Entry, landBy protocol.Minute) error
 	Close()
 }
 
@@ -28,6 +30,35 @@ type Driver interface {
 type Forgetful interface {
 	// Vouch takes the dispatcher's word on a thermostat, which a survey asks for with Shown.Doubted. It may overlap any call.
 	Vouch(thermostat int, acknowledged protocol.Acknowledged)
+	// Excuse says that no word will come, since the servers refuse the thermostat's login.
+	Excuse(thermostat int)
+}
+
+// Ask carries out an account's request. The error, if any, has the details of the reply's fault.
+func Ask(ctx context.Context, d Driver, request *account.Request) (reply account.Reply, err error) {
+	switch e := request.Errand; {
+	case request.Surveys():
+		reply.Shown, err = d.Survey(ctx)
+	case e.Kind == device.Write:
+		err = d.Write(ctx, request.Members[0], e.Entry)
+	case e.Kind == device.Remove:
+		err = d.Remove(ctx, request.Members[0], e.Entry, e.LandBy)
+	default:
+		reply.Shown, err = d.Look(ctx, request.Members)
+	}
+	if f, explained := errors.AsType[*Failure](err); explained {
+		return f.Reply, err
+	} else if err != nil {
+		return account.Reply{Fault: protocol.FaultCloudDown}, err
+	}
+	return reply, nil
+}
+
+// Overhear passes the dispatcher's word on to a driver that needs it, if a downlink has any.
+func Overhear(d Driver, thermostat int, downlink *protocol.Downlink) {
+	if f, forgets := d.(Forgetful); forgets && (downlink.Time != 0 || downlink.Acknowledged.Version != 0) {
+		f.Vouch(thermostat, downlink.Acknowledged)
+	}
 }
 
 // Failure is a request's error, with what it means. Any other error is taken as a cloud that is down, and may have acted.

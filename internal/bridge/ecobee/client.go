@@ -13,6 +13,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/oauth2"
 
@@ -46,9 +47,15 @@ type client struct {
 
 	mu     sync.Mutex
 	access *oauth2.Token
-	// unsaved is a secret that could not be stored. It may be the only one that works.
+	// unsaved is a secret that is yet to be stored, and may be the only one that works. It takes the place of stored, which is in the file.
 	unsaved *Secret
+	stored  Secret
+	// saveErr is why it could not be stored, or nil.
+	saveErr error
 }
+
+// refreshTime is how long a request for a token is waited for, even by a bridge that is stopping.
+const refreshTime = 30 * time.Second
 
 // token returns the access token, and gets one if there is none. The secret is read afresh, so a new one needs no restart.
 func (c *client) token(ctx context.Context) (string, error) {
@@ -59,24 +66,59 @@ func (c *client) token(ctx context.Context) (string, error) {
 			return "", err
 		}
 	}
-	if c.unsaved != nil {
-		if err := durable.WriteJSON(c.secretPath, c.unsaved); err != nil {
-			return "", driver.Refused(protocol.FaultCloudLogin, "saving the new refresh token: %w", err)
-		}
-		c.unsaved = nil
-	}
+	c.save()
 	return c.access.AccessToken, nil
 }
 
-func (c *client) refresh(ctx context.Context) error {
+// secret returns the newest: the file's if a person has changed that, or else any that is unsaved.
+func (c *client) secret() (secret Secret, err error) {
 	text, err := os.ReadFile(c.secretPath)
-	var secret Secret
 	if err == nil {
 		secret, err = ParseSecret(text)
 	}
+	if err == nil && secret != c.stored {
+		c.stored, c.unsaved, c.saveErr = secret, nil, nil
+	}
+	if c.unsaved != nil {
+		secret, err = *c.unsaved, nil
+	}
+	return secret, err
+}
+
+// save stores any secret that is unsaved. Requests go on if it cannot, since a hold may have to be taken away.
+func (c *client) save() {
+	if c.unsaved == nil {
+		return
+	}
+	if _, _ = c.secret(); c.unsaved == nil { // it gives no error while one is unsaved
+		return
+	}
+	if c.saveErr = durable.WriteJSON(c.secretPath, c.unsaved); c.saveErr == nil {
+		c.stored, c.unsaved = *c.unsaved, nil
+	}
+}
+
+// unsavedErr returns why the only refresh token that works is not on the disk, or nil.
+func (c *client) unsavedErr() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.saveErr == nil {
+		return nil
+	}
+	return fmt.Errorf("the new refresh token cannot be saved, and is lost if the bridge stops: %w", c.saveErr)
+}
+
+func (c *client) refresh(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return driver.Refused(protocol.FaultCloudDown, "%w", err)
+	}
+	secret, err := c.secret()
 	if err != nil {
 		return driver.Refused(protocol.FaultCloudLogin, "%w", err)
 	}
+	// The answer has the only token that works from then on, so the request is not given up with the one that needs it.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refreshTime)
+	defer cancel()
 	config := oauth2.Config{ClientID: secret.APIKey, Endpoint: oauth2.Endpoint{TokenURL: c.url + "/token", AuthStyle: oauth2.AuthStyleInParams}}
 	token, err := config.TokenSource(context.WithValue(ctx, oauth2.HTTPClient, c.http), &oauth2.Token{RefreshToken: secret.RefreshToken}).Token()
 	if refusal, answered := errors.AsType[*oauth2.RetrieveError](err); answered {
@@ -162,13 +204,22 @@ const (
 	codeTokenDeauthorized    = 16
 )
 
+// retryAfter returns the wait that an answer asks for, in seconds or by a date, or zero.
+func retryAfter(h http.Header) protocol.Millis {
+	until, untilErr := http.ParseTime(h.Get("Retry-After"))
+	if now, err := http.ParseTime(h.Get("Date")); err == nil && untilErr == nil {
+		return protocol.Millis(max(until.Sub(now), 0).Milliseconds())
+	}
+	seconds, _ := strconv.ParseInt(h.Get("Retry-After"), 10, 32)
+	return protocol.Millis(max(seconds, 0)) * protocol.Second
+}
+
 // failureOf says what an answer means. ecobee's own code counts for more than HTTP's status.
 func failureOf(path string, response *http.Response, decoding error, a *answer) error {
 	switch status := response.StatusCode; {
 	case status == http.StatusTooManyRequests:
 		f := driver.Refused(protocol.FaultCloudThrottles, "%s: %s", path, response.Status)
-		seconds, _ := strconv.ParseInt(response.Header.Get("Retry-After"), 10, 32)
-		f.Wait = protocol.Millis(seconds) * protocol.Second
+		f.Wait = retryAfter(response.Header)
 		return f
 	case a.Status != nil && a.Status.Code != codeSuccess:
 	case status == http.StatusUnauthorized:

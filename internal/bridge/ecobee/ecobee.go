@@ -39,10 +39,12 @@ type Config struct {
 	Thermostats []string
 	// SecretPath is a file with a Secret.
 	SecretPath string
-	// Zone says when the thermostats' clocks change. Each tells its own offset.
+	// Zone says when the clock changes of a thermostat that does not tell its own zone.
 	Zone *time.Location
 	// StepF is the step in degrees Fahrenheit to which an offset is rounded down.
 	StepF float64
+	// Transport, if not nil, carries the requests in place of the network.
+	Transport http.RoundTripper
 }
 
 // Driver implements driver.Driver.
@@ -60,15 +62,20 @@ func Open(config Config) *Driver {
 	d := &Driver{config: config, thermostats: make([]thermostat, len(config.Thermostats)), positions: map[string]int{}}
 	d.url, d.secretPath = strings.TrimSuffix(config.URL, "/"), config.SecretPath
 	// A redirect would take the tokens elsewhere.
-	d.http = &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	d.http = &http.Client{Transport: cmp.Or[http.RoundTripper](config.Transport, transport), CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	for i, id := range config.Thermostats {
-		d.positions[id] = i
+		d.positions[id], d.thermostats[i].zone = i, config.Zone
 	}
 	return d
 }
 
 // Close implements driver.Driver.
-func (d *Driver) Close() { d.http.CloseIdleConnections() }
+func (d *Driver) Close() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.save()
+	d.http.CloseIdleConnections()
+}
 
 type object = map[string]any
 
@@ -94,7 +101,10 @@ func (d *Driver) Survey(ctx context.Context) ([]account.Shown, error) {
 	if summary.Revisions == nil {
 		return nil, driver.Garbled(errors.New("thermostatSummary: the answer has no revisionList"))
 	}
-	shown := absent(len(d.thermostats))
+	shown, saved := absent(len(d.thermostats)), ""
+	if d.unsavedErr() != nil {
+		saved = ":unsaved" // a look tells of that
+	}
 	for _, line := range *summary.Revisions {
 		// It has an id, a name that may have colons, whether it is connected, and the revisions of its settings, alerts, state and readings.
 		fields := strings.Split(line, ":")
@@ -104,7 +114,7 @@ func (d *Driver) Survey(ctx context.Context) ([]account.Shown, error) {
 		case n < 7 || fields[n-5] != "true" && fields[n-5] != "false":
 			shown[i] = account.Shown{Fault: protocol.FaultCloudGarbled, Cause: fmt.Errorf("its summary is %.100q", line)}
 		default:
-			shown[i] = account.Shown{Online: fields[n-5] == "true", Revision: fields[n-4] + ":" + fields[n-1]}
+			shown[i] = account.Shown{Online: fields[n-5] == "true", Revision: fields[n-4] + ":" + fields[n-1] + saved}
 		}
 	}
 	return shown, nil
@@ -117,7 +127,7 @@ func (d *Driver) Look(ctx context.Context, thermostats []int) ([]account.Shown, 
 		ids[i] = d.config.Thermostats[position]
 	}
 	wanted := selection("thermostats", strings.Join(ids, ","))
-	for _, part := range [...]string{"includeRuntime", "includeExtendedRuntime", "includeEvents", "includeProgram", "includeSettings"} {
+	for _, part := range [...]string{"includeRuntime", "includeExtendedRuntime", "includeEvents", "includeProgram", "includeSettings", "includeLocation"} {
 		wanted[part] = true
 	}
 	var list struct {
@@ -127,7 +137,7 @@ func (d *Driver) Look(ctx context.Context, thermostats []int) ([]account.Shown, 
 	if err := d.call(ctx, http.MethodGet, "thermostat", object{"selection": wanted}, &list); err != nil {
 		return nil, err
 	}
-	shown := absent(len(ids))
+	shown, unsaved := absent(len(ids)), d.unsavedErr()
 	for _, text := range list.Thermostats {
 		var said described
 		err := json.Unmarshal(text, &said) // it fills in what it can
@@ -137,6 +147,8 @@ func (d *Driver) Look(ctx context.Context, thermostats []int) ([]account.Shown, 
 		}
 		if i >= 0 && err != nil {
 			shown[i] = account.Shown{Fault: protocol.FaultCloudGarbled, Cause: err}
+		} else if i >= 0 && unsaved != nil {
+			shown[i].Unfit, shown[i].Cause = protocol.FaultBridgeStore, unsaved
 		}
 	}
 	return shown, nil
@@ -162,8 +174,8 @@ func versionOf(name string) (protocol.Version, bool) {
 func (d *Driver) Write(ctx context.Context, thermostat int, e device.Entry) error {
 	t, step := &d.thermostats[thermostat], 10*cmp.Or(d.config.StepF, 0.1)
 	tenths := int(math.Round(math.Floor(e.Hold.Offset.C()*tenthsPerC/step+1e-6) * step))
-	fromDate, fromTime, plainStart := t.local(max(e.Hold.From, t.seenAt.Minute()), d.config.Zone)
-	untilDate, untilTime, plainEnd := t.local(e.Hold.Until, d.config.Zone)
+	fromDate, fromTime, plainStart := t.local(max(e.Hold.From, t.seenAt.Minute()))
+	untilDate, untilTime, plainEnd := t.local(e.Hold.Until)
 	if tenths == 0 || !plainStart || !plainEnd {
 		return driver.Refused(protocol.FaultCloudRejects, "a hold of %.1f °C is under one step, or its clock shows %s or %s twice", e.Hold.Offset.C(), fromTime, untilTime)
 	}
@@ -181,7 +193,7 @@ func (d *Driver) Write(ctx context.Context, thermostat int, e device.Entry) erro
 }
 
 // Remove implements driver.Driver.
-func (d *Driver) Remove(ctx context.Context, _ int, e device.Entry) error {
+func (d *Driver) Remove(ctx context.Context, _ int, e device.Entry, _ protocol.Minute) error {
 	err := d.call(ctx, http.MethodPost, "demandResponse", object{"operation": "cancel", "demandResponse": object{"demandResponseRef": e.Ref}}, new(answer))
 	// An event that is cancelled twice may be refused the second time, so only a removal that keeps failing is a fault.
 	if f, failed := errors.AsType[*driver.Failure](err); failed && f.Fault == protocol.FaultCloudRejects {

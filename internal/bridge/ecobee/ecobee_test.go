@@ -2,6 +2,8 @@ package ecobee_test
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -74,7 +76,9 @@ func (r *rig) look() account.Shown {
 		shown, err = r.Look(r.Context(), []int{0})
 	}
 	r.check(err)
-	r.check(shown[0].Cause)
+	if shown[0].Fault != 0 {
+		r.Fatal(shown[0].Cause)
+	}
 	return shown[0]
 }
 
@@ -106,7 +110,7 @@ func TestAHoldIsWrittenInItsThermostatsOwnTime(t *testing.T) {
 		if len(entries) != 1 || entries[0].Version != wrote.Version || !entries[0].Keeps(wrote.Hold, 0) || !r.stored[0].Keeps(wrote.Hold, 0) {
 			t.Fatalf("%s: %+v was written, %+v is stored, and %+v read back", name, wrote, r.stored, entries)
 		}
-		r.check(r.Remove(t.Context(), 0, entries[0]))
+		r.check(r.Remove(t.Context(), 0, entries[0], 0))
 		if r.pass(1); len(r.look().View.Entries) > 0 {
 			t.Errorf("%s: it was not removed", name)
 		}
@@ -217,6 +221,117 @@ func TestTokensAreKeptAndNeverShown(t *testing.T) {
 	r.look()
 	if _, err := ecobee.ParseSecret(bytes.TrimSuffix(r.cloud.Secret(), []byte("}"))); err == nil || strings.Contains(err.Error(), "stand-in") {
 		t.Errorf("a secret that is cut short gave %v", err)
+	}
+}
+
+func TestARefreshTokenOutlivesAStopAndAFolderThatCannotBeWritten(t *testing.T) {
+	r := newRig(t, evening, cloud.Thermostat{})
+	ctx, stop := context.WithCancel(t.Context())
+	r.config.Transport = roundTrip(func(request *http.Request) (*http.Response, error) {
+		response, err := http.DefaultTransport.RoundTrip(request)
+		if stop(); request.Context().Err() != nil {
+			return nil, request.Context().Err()
+		}
+		return response, err
+	})
+	_, _ = ecobee.Open(r.config).Survey(ctx) // it is stopped as the token comes
+	r.look()
+
+	folder := filepath.Dir(r.config.SecretPath)
+	r.config.Transport = roundTrip(func(request *http.Request) (*http.Response, error) {
+		if _, err := os.Stat(folder + ".away"); request.URL.Path == "/token" && err != nil {
+			r.check(errors.Join(os.Rename(folder, folder+".away"), os.WriteFile(folder, nil, 0o600))) // even root cannot write under a file
+		}
+		return http.DefaultTransport.RoundTrip(request)
+	})
+	r.Driver = ecobee.Open(r.config)
+	for range 2 {
+		if r.pass(61); r.look().Unfit != protocol.FaultBridgeStore {
+			t.Error("it does not say that its token is unsaved")
+		}
+	}
+	r.check(errors.Join(os.Remove(folder), os.Rename(folder+".away", folder)))
+	if r.look().Unfit != 0 {
+		t.Error("its token is still unsaved")
+	}
+	r.config.Transport = nil
+	r.Driver = ecobee.Open(r.config)
+	r.look()
+}
+
+type roundTrip func(*http.Request) (*http.Response, error)
+
+func (f roundTrip) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+// edit changes what the cloud says of each thermostat.
+func (r *rig) edit(change func(said map[string]any)) {
+	r.config.Transport = roundTrip(func(request *http.Request) (*http.Response, error) {
+		answer := httptest.NewRecorder()
+		r.cloud.ServeHTTP(answer, request)
+		var body map[string]any
+		r.check(json.Unmarshal(answer.Body.Bytes(), &body))
+		list, _ := body["thermostatList"].([]any)
+		for _, said := range list {
+			change(said.(map[string]any))
+		}
+		answer.Body.Reset()
+		r.check(json.NewEncoder(answer.Body).Encode(body))
+		return answer.Result(), nil
+	})
+	r.Driver = ecobee.Open(r.config)
+}
+
+func TestAThermostatsOwnZoneSaysWhenItsClockChanges(t *testing.T) {
+	r := newRig(t, "2027-03-14 00:00:00", cloud.Thermostat{})
+	r.config.Zone = time.UTC
+	r.edit(func(said map[string]any) {
+		said["location"] = map[string]any{"timeZone": "America/New_York", "isDaylightSaving": true}
+	})
+	wrote, err := r.write(150, 300)
+	r.check(err)
+	if r.pass(1); !r.stored[0].Keeps(wrote.Hold, 0) || !r.look().View.Entries[0].Keeps(wrote.Hold, 0) {
+		t.Errorf("%+v was written, and %+v is stored", wrote, r.stored)
+	}
+}
+
+func TestAnUnknownReadingHidesNoHold(t *testing.T) {
+	r := newRig(t, evening, cloud.Thermostat{})
+	_, err := r.write(5, 60)
+	r.check(err)
+	r.pass(10)
+	r.edit(func(said map[string]any) {
+		said["extendedRuntime"].(map[string]any)["actualTemperature"].([]any)[2] = -5002
+		said["runtime"].(map[string]any)["desiredHeat"] = -5002
+	})
+	if shown := r.look(); len(shown.View.Entries) != 1 || shown.View.Setpoint != 0 || len(shown.Readings) != 2 || shown.Unfit != protocol.FaultCloudGarbled {
+		t.Errorf("it shows %+v, with %+v", shown, shown.View)
+	}
+}
+
+func TestNoHoldIsPlannedThatWouldDoNothingOrTooMuch(t *testing.T) {
+	event := func(kind, from, until string, tenths int) func(map[string]any) {
+		return func(said map[string]any) {
+			said["events"] = append(said["events"].([]any), map[string]any{
+				"type": kind, "name": "own", "running": from < "17:20:00", "heatHoldTemp": tenths,
+				"startDate": "2027-01-18", "startTime": from, "endDate": "2027-01-18", "endTime": until,
+			})
+		}
+	}
+	for name, c := range map[string]struct {
+		edit    func(map[string]any)
+		deepest protocol.CentiC
+	}{
+		"a vacation at 14 °C":        {event("vacation", "18:00:00", "23:00:00", 572), 50},
+		"a hold until the next step": {event("hold", "16:00:00", "22:00:00", 700), 0},
+		"a hold that is about over":  {event("hold", "16:00:00", "17:22:00", 700), 650},
+		"a lowest setting of 19 °C":  {func(said map[string]any) { said["settings"].(map[string]any)["heatRangeLow"] = 662 }, 100},
+	} {
+		r := newRig(t, evening, cloud.Thermostat{})
+		r.edit(c.edit)
+		view := r.look().View
+		if deepest := max(protocol.Leeway{Lowest: view.Lowest}.Deepest(view.Setpoint), 0); deepest != c.deepest {
+			t.Errorf("with %s, a hold may be %d deep", name, deepest)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package ecobee
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/bridge/account"
 	"northmere.example/rebound/internal/bridge/driver"
 	"northmere.example/rebound/protocol"
@@ -25,6 +27,10 @@ const (
 	readingEvery, readingsAtOnce = 5 * protocol.OneMinute, 3
 	// noLeeway is the lowest setpoint of a thermostat on which a hold would do nothing.
 	noLeeway protocol.CentiC = 1
+	// A resident's own hold that ends within brief is over before any that is planned now could begin.
+	brief = protocol.WriteTime
+	// Temperatures lie between coldest and hottest. ecobee gives -5002 for one that it does not know.
+	coldest, hottest = -400, 1400
 )
 
 func degrees(tenths int) protocol.CentiC {
@@ -40,13 +46,21 @@ type described struct {
 	Settings *struct {
 		HVACMode    string
 		HasHeatPump bool
+		// HeatRangeLow is the lowest setpoint that it can be given, or zero.
+		HeatRangeLow int
+	}
+	Location *struct {
+		TimeZone         string
+		IsDaylightSaving *bool
 	}
 	Runtime *struct {
-		Connected       bool
-		ConnectDateTime string
-		DesiredHeat     int
+		Connected        bool
+		ConnectDateTime  string
+		DesiredHeat      int
+		DesiredHeatRange []int
 	}
-	ExtendedRuntime *readings
+	// ExtendedRuntime is decoded apart, so that nothing in it hides the events.
+	ExtendedRuntime json.RawMessage
 	Program         *program
 	// Events has those that run first, by their priority.
 	Events *[]event
@@ -70,30 +84,46 @@ type event struct {
 	Type, Name, LinkRef                    string
 	StartDate, StartTime, EndDate, EndTime string
 	Running, IsTemperatureRelative         bool
-	HeatRelativeTemp                       int
+	HeatRelativeTemp, HeatHoldTemp         int
 }
 
 // thermostat is what is kept of one from its last look.
 type thermostat struct {
 	seenAt protocol.Instant
-	// ahead is how far its clock is ahead of the account's zone.
+	// zone says when its clock changes, and ahead is how far that is ahead of the zone's.
+	zone   *time.Location
 	ahead  time.Duration
 	totals driver.Totals
 	// ran is the last hold that was seen to run, until it ended or was found gone. Own is the last setpoint of its resident's.
 	ran protocol.Hold
 	own protocol.CentiC
+	// least is the lowest setpoint that it can be given, or zero.
+	least protocol.CentiC
+}
+
+// setClock takes the zone that the thermostat names, or else the account's.
+func (t *thermostat) setClock(said *described, now, local time.Time, zone *time.Location) {
+	if l := said.Location; l != nil && l.IsDaylightSaving != nil && !*l.IsDaylightSaving {
+		zone = time.UTC
+	} else if l != nil && l.TimeZone != "" {
+		if own, err := localtime.NewZone(l.TimeZone); err == nil {
+			zone = own
+		}
+	}
+	_, zoneAhead := now.In(zone).Zone()
+	t.seenAt, t.zone, t.ahead = protocol.InstantOf(now), zone, local.Sub(now).Round(15*time.Minute)-time.Duration(zoneAhead)*time.Second
 }
 
 // local writes a minute by the thermostat's clock. It reports false if the clock shows that time twice, as when it goes back.
-func (t *thermostat) local(m protocol.Minute, zone *time.Location) (date, clock string, plain bool) {
-	at := m.Start().Time().Add(t.ahead).In(zone)
+func (t *thermostat) local(m protocol.Minute) (date, clock string, plain bool) {
+	at := m.Start().Time().Add(t.ahead).In(t.zone)
 	text := at.Format(time.DateTime)
 	date, clock, _ = strings.Cut(text, " ")
 	return date, clock, at.Add(time.Hour).Format(time.DateTime) != text && at.Add(-time.Hour).Format(time.DateTime) != text
 }
 
-func (t *thermostat) minute(date, clock string, zone *time.Location) (protocol.Minute, error) {
-	at, err := time.ParseInLocation(time.DateTime, date+" "+clock, zone)
+func (t *thermostat) minute(date, clock string) (protocol.Minute, error) {
+	at, err := time.ParseInLocation(time.DateTime, date+" "+clock, t.zone)
 	return protocol.InstantOf(at.Add(-t.ahead)).Minute(), err
 }
 
@@ -102,8 +132,8 @@ func (t *thermostat) take(said *described, zone *time.Location) (shown account.S
 	if said.Runtime != nil && !said.Runtime.Connected {
 		return shown, nil
 	}
-	if said.Runtime == nil || said.Events == nil || said.Settings == nil || said.ExtendedRuntime == nil {
-		return shown, errors.New("its runtime, extendedRuntime, events or settings are missing")
+	if said.Runtime == nil || said.Events == nil {
+		return shown, errors.New("its runtime or events are missing")
 	}
 	now, utcErr := time.Parse(time.DateTime, said.UTCTime)
 	local, localErr := time.Parse(time.DateTime, said.ThermostatTime)
@@ -111,22 +141,61 @@ func (t *thermostat) take(said *described, zone *time.Location) (shown account.S
 	if err := errors.Join(utcErr, localErr, connectedErr); err != nil {
 		return shown, err
 	}
-	_, zoneAhead := now.In(zone).Zone()
-	t.seenAt, t.ahead = protocol.InstantOf(now), local.Sub(now).Round(15*time.Minute)-time.Duration(zoneAhead)*time.Second
-	view := &device.View{Online: protocol.Millis(now.Sub(connected).Milliseconds()), Lowest: said.Program.lowest()}
-	running, err := t.takeEvents(*said.Events, zone, view)
+	t.setClock(said, now, local, zone)
+	view := &device.View{Online: protocol.Millis(now.Sub(connected).Milliseconds()), Adds: true, Thermostat: said.Identifier, Lowest: said.Program.lowest()}
+	running, err := t.takeEvents(*said.Events, view)
 	if err != nil {
 		return shown, err
 	}
-	if !slices.Contains([]string{"heat", "auto", "auxHeatOnly"}, said.Settings.HVACMode) {
+	t.least = said.least()
+	shown.Online, shown.View = true, view
+	if shown.Readings, shown.Cause = t.takeReadings(said, running); shown.Cause != nil {
+		shown.Unfit = protocol.FaultCloudGarbled
+	}
+	if heat := said.Runtime.DesiredHeat; heat >= coldest && heat <= hottest {
+		view.Setpoint = t.ownSetpoint(t.seenAt.Minute(), temperature(heat), running)
+	}
+	if said.Settings != nil && !slices.Contains([]string{"heat", "auto", "auxHeatOnly"}, said.Settings.HVACMode) {
 		view.Lowest = noLeeway
 	}
-	if shown.Readings, err = t.takeReadings(said.ExtendedRuntime, said.Settings.HasHeatPump, running); err != nil {
-		return shown, err
-	}
-	shown.Online, shown.View = true, view
-	view.Setpoint = t.ownSetpoint(t.seenAt.Minute(), temperature(said.Runtime.DesiredHeat), running)
+	t.limit(*said.Events, view)
 	return shown, nil
+}
+
+// least returns the lowest setpoint that the thermostat takes, or zero.
+func (d *described) least() protocol.CentiC {
+	tenths := freezing
+	if d.Settings != nil {
+		tenths = max(tenths, d.Settings.HeatRangeLow)
+	}
+	if len(d.Runtime.DesiredHeatRange) > 0 {
+		tenths = max(tenths, d.Runtime.DesiredHeatRange[0])
+	}
+	return temperature(min(tenths, hottest))
+}
+
+// limit lowers a view's Lowest by what else the resident has arranged, so that no hold is planned which would do nothing, or too much.
+func (t *thermostat) limit(events []event, view *device.View) {
+	lower := func(to protocol.CentiC) { view.Lowest = min(cmp.Or(view.Lowest, to), to) }
+	// A hold that it has is removed for a low setpoint, so then only those count that the hold would meet.
+	now, free := t.seenAt.Minute(), len(view.Entries) == 0
+	for _, e := range events {
+		from, fromErr := t.minute(e.StartDate, e.StartTime)
+		until, untilErr := t.minute(e.EndDate, e.EndTime)
+		if _, ours := versionOf(e.Name); ours && e.Type == eventType || e.Type == "template" || fromErr != nil || untilErr != nil || until <= now {
+			continue
+		}
+		meets := free && from < now+protocol.Horizon || slices.ContainsFunc(view.Entries, func(o device.Entry) bool { return from < o.Hold.Until && o.Hold.From < until })
+		if meets && !e.IsTemperatureRelative && e.HeatHoldTemp > 0 {
+			lower(max(temperature(e.HeatHoldTemp), noLeeway))
+		}
+		if free && e.Running && e.Type == "hold" && until > now+brief { // it outranks any event
+			lower(noLeeway)
+		}
+	}
+	if room := view.Setpoint - t.least; free && view.Setpoint != 0 && t.least > protocol.LowestHold {
+		lower(protocol.LowestHold + max(room, 0))
+	}
 }
 
 // lowest returns the lowest setpoint of the week, or zero if the account may not see the schedule.
@@ -144,16 +213,16 @@ func (p *program) lowest() (lowest protocol.CentiC) {
 }
 
 // takeEvents puts a bridge's events in a view. It reports whether one of them rules the thermostat now.
-func (t *thermostat) takeEvents(events []event, zone *time.Location, view *device.View) (running bool, err error) {
-	now, outranked, lasting := t.seenAt.Minute(), false, false
+func (t *thermostat) takeEvents(events []event, view *device.View) (running bool, err error) {
+	now, outranked := t.seenAt.Minute(), false
 	for _, e := range events {
 		version, ours := versionOf(e.Name)
-		until, untilErr := t.minute(e.EndDate, e.EndTime, zone)
+		until, untilErr := t.minute(e.EndDate, e.EndTime)
 		if !ours || e.Type != eventType {
-			outranked, lasting = outranked || e.Running && !running, lasting || e.Running && e.Type == "hold" && until > now+protocol.Horizon
+			outranked = outranked || e.Running && !running
 			continue
 		}
-		from, fromErr := t.minute(e.StartDate, e.StartTime, zone)
+		from, fromErr := t.minute(e.StartDate, e.StartTime)
 		if err := errors.Join(fromErr, untilErr); err != nil || e.LinkRef == "" {
 			return false, errors.Join(fmt.Errorf("its event %s has no linkRef or no times", e.Name), err)
 		}
@@ -175,9 +244,6 @@ func (t *thermostat) takeEvents(events []event, zone *time.Location, view *devic
 	if !running {
 		t.ran.Until = min(t.ran.Until, now)
 	}
-	if lasting && len(view.Entries) == 0 { // the resident holds a setpoint until further notice, and that outranks any event
-		view.Lowest = noLeeway
-	}
 	return running, nil
 }
 
@@ -186,7 +252,10 @@ func (t *thermostat) ownSetpoint(m protocol.Minute, shown protocol.CentiC, runni
 	h, raised := t.ran, shown+t.ran.Offset
 	surely := running && h.At(m-protocol.EarlyRise) != 0 && h.At(m+protocol.EarlyRise) != 0
 	perhaps := h.From-protocol.EarlyRise <= m && m <= h.Until+protocol.EarlyRise
-	if surely || perhaps && (t.own == 0 && running || 2*t.own > shown+raised) {
+	switch {
+	case perhaps && shown <= t.least+1: // the hold can go no lower, so it may have taken off less
+		shown = min(max(t.own, shown), raised)
+	case surely || perhaps && (t.own == 0 && running || 2*t.own > shown+raised):
 		shown = raised
 	}
 	if max(shown-t.own, t.own-shown) > 1 { // less is the rounding of the two units
@@ -195,22 +264,28 @@ func (t *thermostat) ownSetpoint(m protocol.Minute, shown protocol.CentiC, runni
 	return t.own
 }
 
-func (t *thermostat) takeReadings(r *readings, heatPump, running bool) (taken []device.Reading, err error) {
+// takeReadings returns those that are new and sound. Its error says why the latest is not.
+func (t *thermostat) takeReadings(said *described, running bool) (taken []device.Reading, err error) {
+	var r readings
+	if json.Unmarshal(said.ExtendedRuntime, &r) != nil || said.Settings == nil {
+		return nil, errors.New("its extendedRuntime or settings are missing")
+	}
 	last, err := time.Parse(time.DateTime, r.LastReadingTimestamp)
 	if err != nil || protocol.InstantOf(last) > t.seenAt.Add(readingEvery) {
 		return nil, errors.Join(fmt.Errorf("its last reading is dated %.30q", r.LastReadingTimestamp), err)
 	}
-	const coldest, hottest, longestRun = -400, 1400, int(readingEvery / protocol.Second)
-	within := func(values []int, least, most int) bool {
-		return len(values) == readingsAtOnce && slices.Min(values) >= least && slices.Max(values) <= most
-	}
-	if !within(r.ActualTemperature, coldest, hottest) || !within(r.DesiredHeat, coldest, hottest) || !within(r.HeatPump1, 0, longestRun) || !within(r.AuxHeat1, 0, longestRun) {
-		return nil, fmt.Errorf("its readings are out of range: %.200s", fmt.Sprint(*r))
-	}
+	const longestRun = int(readingEvery / protocol.Second)
 	for i := range readingsAtOnce {
+		within := func(values []int, least, most int) bool {
+			return len(values) == readingsAtOnce && values[i] >= least && values[i] <= most
+		}
+		if err = nil; !within(r.ActualTemperature, coldest, hottest) || !within(r.DesiredHeat, coldest, hottest) || !within(r.HeatPump1, 0, longestRun) || !within(r.AuxHeat1, 0, longestRun) {
+			err = fmt.Errorf("its readings are out of range: %.200s", fmt.Sprint(r))
+			continue
+		}
 		at := protocol.InstantOf(last).Add(protocol.Millis(i+1-readingsAtOnce) * readingEvery)
 		main, strips := r.HeatPump1[i], r.AuxHeat1[i]
-		if !heatPump { // its first stage is then listed as auxiliary heat
+		if !said.Settings.HasHeatPump { // its first stage is then listed as auxiliary heat
 			main, strips = strips, 0
 		}
 		if run, news := t.totals.Add(at.Add(-readingEvery), at, protocol.Millis(main)*protocol.Second, protocol.Millis(strips)*protocol.Second); news {
@@ -218,5 +293,5 @@ func (t *thermostat) takeReadings(r *readings, heatPump, running bool) (taken []
 			taken = append(taken, device.Reading{RunTime: run, Room: room})
 		}
 	}
-	return taken, nil
+	return taken, err
 }

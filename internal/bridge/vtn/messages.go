@@ -9,11 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"text/template"
 	"time"
 
-	"northmere.example/rebound/internal/base/durable"
 	"northmere.example/rebound/protocol"
 )
 
@@ -47,7 +47,8 @@ type message struct {
 	Reports      []report  `xml:"oadrReport"`
 	// The rest is of an oadrCreateOpt.
 	opinion
-	OptID string `xml:"optID"`
+	OptID   string `xml:"optID"`
+	Created string `xml:"createdDateTime"`
 }
 
 // opinion is the client's word on one modification of an event.
@@ -74,8 +75,9 @@ type interval struct {
 	Start    string `xml:"dtstart>date-time"`
 	Duration string `xml:"duration>duration"`
 	Payloads []struct {
-		RID   string `xml:"rID"`
-		Value string `xml:"payloadFloat>value"`
+		RID     string `xml:"rID"`
+		Value   string `xml:"payloadFloat>value"`
+		Quality string `xml:"oadrDataQuality"`
 	} `xml:"oadrReportPayload"`
 }
 
@@ -102,7 +104,8 @@ const (
 	codeNotKnown    = 463
 )
 
-func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
+// ServeHTTP answers one of the client's messages.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var p payload
 	err := xml.NewDecoder(http.MaxBytesReader(w, r.Body, longestMessage)).Decode(&p)
 	if err == nil && p.Signed.Message.XMLName.Local == "" {
@@ -135,9 +138,9 @@ func (s *Server) take(m *message, unreadable error) (*reply, int, error) {
 		return nil, http.StatusBadRequest, s.garbled
 	}
 	if now.Sub(s.heardAt) >= silentAfter {
-		s.doubt()
+		s.doubt(now)
 	}
-	if s.heardAt = now; m.XMLName.Local == "oadrRequestEvent" && s.state.Registration != "" && !s.mayDistribute(now) {
+	if s.heardAt = now; s.mustWait(m, now) {
 		return nil, http.StatusServiceUnavailable, errors.New("the server may not know all your events; keep those that you have, and try again")
 	}
 	answer := &reply{name: "oadrResponse", Code: codeOK, Now: now, Request: m.RequestID, OwnRequest: rand.Text()}
@@ -145,20 +148,27 @@ func (s *Server) take(m *message, unreadable error) (*reply, int, error) {
 		s.converse(m, answer, now)
 	}
 	if answer.stores {
-		if err := durable.WriteTwice(s.config.StatePath, &s.state); err != nil {
-			s.heardAt = now.Add(-silentAfter)
-			s.config.Log.Error("could not save the events, so none is distributed", "error", err)
-			return nil, http.StatusServiceUnavailable, errors.New("the server cannot save its events")
-		}
+		s.save()
 	}
 	return answer, 0, nil
+}
+
+// mustWait reports whether a message needs events that the state may lack: it asks for them all, or opts out of one that may be unknown.
+func (s *Server) mustWait(m *message, now protocol.Instant) bool {
+	if s.mayDistribute(now) {
+		return false
+	}
+	return m.XMLName.Local == "oadrRequestEvent" && s.state.Registration != "" || slices.ContainsFunc(append(m.Answers, m.opinion), func(o opinion) bool {
+		position, known := s.positions[o.resource()]
+		return known && o.is("optOut") && !s.resources[position].vouched && (s.resources[position].stale || s.state.find(o.resource(), o.id()) == nil)
+	})
 }
 
 // register deals with registration, and reports whether the message is another, from a client that is registered.
 func (s *Server) register(m *message, answer *reply, now protocol.Instant) bool {
 	kind := m.XMLName.Local
 	fresh := kind == "oadrQueryRegistration" || kind == "oadrCreatePartyRegistration" && m.Registration == ""
-	if s.state.Registration == "" && !fresh && s.state.MuteUntil == 0 {
+	if s.state.Registration == "" && !fresh && s.state.Stale && s.state.MuteUntil == 0 {
 		s.state.MuteUntil, answer.stores = (now.Minute() + protocol.Horizon).Start(), true
 	}
 	switch answer.Registration = s.state.Registration; {
@@ -173,7 +183,7 @@ func (s *Server) register(m *message, answer *reply, now protocol.Instant) bool 
 		answer.Registration, answer.stores = s.state.Registration, true
 	case kind == "oadrCancelPartyRegistration": // its events stand, and so does its place
 		answer.name = "oadrCanceledPartyRegistration"
-	case s.state.Registration != "":
+	case s.state.Registration != "", kind == "oadrCreatedEvent", kind == "oadrCreateOpt": // a resident's override is never turned away
 		return true
 	case kind == "oadrPoll":
 		answer.name = "oadrRequestReregistration"
@@ -189,17 +199,20 @@ func (s *Server) converse(m *message, answer *reply, now protocol.Instant) {
 	}
 	switch m.XMLName.Local {
 	case "oadrPoll":
-		if s.mayDistribute(now) && s.state.hasNews(now, s.distributedAt) {
+		switch news, urgent := s.state.news(now, s.distributedAt); {
+		case news && s.mayDistribute(now), urgent && now.Sub(s.doubtedAt) >= urgentWait:
 			distribute()
-		} else if len(s.state.Wanted) > 0 {
+		case len(s.state.Wanted) > 0:
 			answer.name, answer.Reports = "oadrCreateReport", s.state.Wanted
+		case s.lacksOffer(now):
+			answer.name, s.askedAgain = "oadrRequestReregistration", true
 		}
 	case "oadrRequestEvent":
 		answer.Solicited, answer.Request = true, m.EventRequest
 		distribute()
 	case "oadrCreatedEvent":
 		for _, o := range m.Answers {
-			s.takeOpinion(o)
+			s.takeOpinion(o, 0, now)
 		}
 		answer.stores = true
 	case "oadrCreateOpt": // a resident's override
@@ -207,7 +220,7 @@ func (s *Server) converse(m *message, answer *reply, now protocol.Instant) {
 		if m.Code = "200"; m.Event == "" {
 			answer.Code = codeNotAllowed
 		} else {
-			s.takeOpinion(m.opinion)
+			s.takeOpinion(m.opinion, m.madeAt(now), now)
 		}
 	case "oadrCancelOpt":
 		answer.name, answer.OptID = "oadrCanceledOpt", m.OptID
@@ -224,11 +237,45 @@ func (s *Server) converse(m *message, answer *reply, now protocol.Instant) {
 	}
 }
 
-// takeOpinion passes over an error, which does not say what the thermostat has.
-func (s *Server) takeOpinion(o opinion) {
-	if opt := strings.TrimSpace(o.Opt); strings.HasPrefix(strings.TrimSpace(o.Code), "2") && (opt == "optIn" || opt == "optOut") {
-		if position, known := s.positions[s.state.answer(strings.TrimSpace(o.Event), o.Number, opt == "optIn")]; known {
-			s.resources[position].revision++
-		}
+func (o *opinion) id() string { return strings.TrimSpace(o.Event) }
+
+func (o *opinion) resource() string {
+	resource, _, _ := strings.Cut(o.id(), ":")
+	return resource
+}
+
+func (o *opinion) is(opt string) bool { return strings.TrimSpace(o.Opt) == opt }
+
+// madeAt returns when the client says that it made a message, if that is credible, or else now.
+func (m *message) madeAt(now protocol.Instant) protocol.Instant {
+	if at, err := time.Parse(time.RFC3339, strings.TrimSpace(m.Created)); err == nil && protocol.InstantOf(at).Minute() > now.Minute()-2*protocol.Horizon {
+		return min(protocol.InstantOf(at), now)
+	}
+	return now
+}
+
+// takeOpinion takes one that a resident's override made at some time, or with zero one that answers a distribution.
+func (s *Server) takeOpinion(o opinion, madeAt, now protocol.Instant) {
+	resource, code := o.resource(), strings.TrimSpace(o.Code)
+	position, listed := s.positions[resource]
+	s.state.live(resource, now)
+	e, succeeded := s.state.find(resource, o.id()), strings.HasPrefix(code, "2")
+	if (e == nil || e.Gone && e.Rebuilt && e.DismissedAt == 0) && listed && succeeded && o.is("optOut") {
+		e = s.state.standIn(resource, o.id(), madeAt, now)
+	}
+	if e == nil {
+		return
+	}
+	switch {
+	case succeeded && o.is("optIn"), succeeded && o.is("optOut") && madeAt == 0 && e.Told.Cancelled && e.current(o.Number):
+		s.state.optIn(e, o.Number) // either answer to a cancellation says that the hold is gone
+	case succeeded && o.is("optOut"):
+		// An answer has no time, and may have been kept through an outage.
+		e.optOut(cmp.Or(madeAt, min(now, e.Latest.Start()-1)))
+	case strings.HasPrefix(code, "4") && s.state.refuse(resource, e, o.Number, now) && listed:
+		s.resources[position].refusal = fmt.Errorf("the client answered event %s with the code %.10q", e.ID, code)
+	}
+	if listed {
+		s.resources[position].revision++
 	}
 }

@@ -25,6 +25,8 @@ const (
 	longestInterval                      = 15 * 60 // seconds
 	// keptReadings is enough for a client that reports every half hour.
 	keptReadings = 6
+	// usualInterval is the one that is asked for.
+	usualInterval = 5 * protocol.OneMinute
 )
 
 // point reports false unless an rID is a quantity of one of the account's resources.
@@ -46,16 +48,35 @@ type wantedReport struct {
 }
 
 func (s *Server) wanted(offered []report) (wanted []wantedReport) {
+	clear(s.state.Asked)
 	for _, r := range offered {
 		points := slices.DeleteFunc(r.Descriptions, func(d description) bool {
-			_, _, ok := s.point(d.RID)
+			position, quantity, ok := s.point(strings.TrimSpace(d.RID))
+			if ok = ok && strings.Contains(r.Name, "TELEMETRY"); ok {
+				s.state.Asked[s.config.Resources[position]] |= 1 << quantity
+			}
 			return !ok
 		})
-		if len(points) > 0 && strings.Contains(r.Name, "TELEMETRY") {
+		if len(points) > 0 {
 			wanted = append(wanted, wantedReport{r.Specifier, points})
 		}
 	}
+	s.askedAgain = true
 	return wanted
+}
+
+// lacksOffer reports whether a thermostat has been added since the client offered its reports, which it does only as it registers.
+func (s *Server) lacksOffer(now protocol.Instant) bool {
+	if s.askedAgain || s.firstReadAt == 0 || now.Sub(s.firstReadAt) < usualInterval {
+		return false
+	}
+	for i, id := range s.config.Resources {
+		if s.state.Asked[id] == 0 && s.resources[i].setpointAt == 0 {
+			return true
+		}
+	}
+	s.askedAgain = true
+	return false
 }
 
 // readings are a resource's.
@@ -65,54 +86,101 @@ type readings struct {
 	last []device.Reading
 	// unreadable is why its latest could not be read, or nil.
 	unreadable error
+	// setpoint is the latest, of the interval that ended at setpointAt. It needs no other quantity.
+	setpoint   protocol.CentiC
+	setpointAt protocol.Instant
+	// partial has the intervals that lack a quantity, which may come in another message.
+	partial []*span
 }
 
 // span is one interval of one resource.
 type span struct {
-	position    int
 	from, until protocol.Instant
 	values      [len(quantities)]float64
-	err         error
+	// has and void have a bit for each quantity that has come with a value, and with none.
+	has, void uint8
+	err       error
 }
 
-// takeReports takes each interval for which a resource has its temperatures and its main stage. What is wrong with one costs only its own resource.
+const needed = 1<<indoor | 1<<setpoint | 1<<mainRun
+
+// takeReports takes each interval for which a resource has all its quantities. What is wrong with one costs only its own resource.
 func (s *Server) takeReports(reports []report, now protocol.Instant) {
-	type key struct {
-		position int
-		from     protocol.Instant
-	}
-	spans, unknown := map[key]*span{}, math.NaN()
-	var order []*span
+	touched := map[int]bool{}
 	for _, r := range reports {
 		for _, interval := range r.Intervals {
-			from, until, timeErr := interval.span()
+			from, until, timeErr := interval.span(now)
 			for _, p := range interval.Payloads {
 				position, quantity, ok := s.point(strings.TrimSpace(p.RID))
 				if !ok {
 					continue
 				}
-				x := spans[key{position, from}]
-				if x == nil {
-					x = &span{position: position, from: from, until: until, values: [...]float64{unknown, unknown, unknown, 0}, err: timeErr}
-					spans[key{position, from}], order = x, append(order, x)
-				}
+				x := s.resources[position].spanFrom(from, until)
+				touched[position], x.err = true, cmp.Or(timeErr, x.err)
 				value, err := strconv.ParseFloat(strings.TrimSpace(p.Value), 64)
-				if q := quantities[quantity]; err != nil || !(value >= q.least && value <= q.most) {
+				switch q, quality := quantities[quantity], strings.TrimSpace(p.Quality); {
+				case strings.HasPrefix(quality, "No Quality"), strings.HasPrefix(quality, "Quality Bad"): // a payload needs a value even then
+					x.void |= 1 << quantity
+				case err != nil || !(value >= q.least && value <= q.most):
 					x.err = fmt.Errorf("its %s is %.20q", q.name, p.Value)
+				default:
+					x.values[quantity], x.has = value, x.has|1<<quantity
 				}
-				x.values[quantity] = value
 			}
 		}
 	}
-	slices.SortStableFunc(order, func(a, b *span) int { return cmp.Compare(a.from, b.from) })
-	for _, x := range order {
-		r := &s.resources[x.position]
-		r.unreadable, r.revision = r.take(x, now), r.revision+1
-		if id := s.config.Resources[x.position]; r.unreadable == nil && len(r.last) > 0 {
-			s.state.Lowest[id] = s.state.Lowest[id].with(r.last[len(r.last)-1])
+	for position := range touched {
+		r, id := &s.resources[position], s.config.Resources[position]
+		before := r.setpointAt
+		if r.takePartial(needed|s.state.Asked[id], now, func(x *span) { s.state.Lowest[id] = s.state.Lowest[id].with(x.until, r.setpoint) }); r.setpointAt != before {
+			s.firstReadAt = cmp.Or(s.firstReadAt, now)
 		}
+		r.revision++
 	}
 }
+
+func (r *readings) spanFrom(from, until protocol.Instant) *span {
+	i, found := slices.BinarySearchFunc(r.partial, from, func(x *span, from protocol.Instant) int { return cmp.Compare(x.from, from) })
+	if !found {
+		r.partial = slices.Insert(r.partial, i, &span{from: from, until: until})
+	}
+	return r.partial[i]
+}
+
+// takePartial takes the intervals that have all the wanted quantities, in order, and keeps the last few of the rest. It passes on each that has a new setpoint.
+func (r *readings) takePartial(wanted uint8, now protocol.Instant, newSetpoint func(*span)) {
+	var kept []*span
+	for i, x := range r.partial {
+		if x.err == nil && x.until > now.Add(2*protocol.OneMinute) {
+			x.err = fmt.Errorf("its interval from %s has yet to end", stamp(x.from))
+		}
+		// No heating is set to zero, so that is a client's way of giving no value.
+		if x.has&(1<<setpoint) != 0 && x.values[setpoint] == 0 {
+			x.has, x.void = x.has&^(1<<setpoint), x.void|1<<setpoint
+		}
+		if x.has&(1<<setpoint) != 0 && x.until > r.setpointAt && x.until <= now.Add(2*protocol.OneMinute) {
+			r.setpoint, r.setpointAt = centi(x.values[setpoint]), x.until
+			newSetpoint(x)
+		}
+		// Strips that were offered are waited for only until the next interval has the rest.
+		later := i+1 < len(r.partial) && r.partial[i+1].has&needed == needed
+		switch {
+		case x.err != nil:
+			r.unreadable = x.err
+		case x.has&wanted == wanted, x.has&needed == needed && (later || x.void != 0):
+			r.take(x)
+			r.unreadable, kept = nil, nil
+		case x.void == 0:
+			kept = append(kept, x)
+		}
+	}
+	if len(kept) > keptReadings {
+		r.unreadable = fmt.Errorf("its interval from %s lacks indoor_c, setpoint_c or main_s", stamp(kept[0].from))
+	}
+	r.partial = slices.Clone(kept[max(0, len(kept)-keptReadings):])
+}
+
+func centi(celsius float64) protocol.CentiC { return protocol.CentiC(math.Round(100 * celsius)) }
 
 // lowest has a resource's lowest setpoint on each of its last days. OpenADR tells no schedule, and a week of setpoints shows one.
 type lowest struct {
@@ -120,13 +188,13 @@ type lowest struct {
 	Setpoints [8]protocol.CentiC `json:"setpoints"` // from that day back, or zero
 }
 
-func (l lowest) with(r device.Reading) lowest {
-	if passed := min(int64(r.At)/int64(24*protocol.Hour)-l.Day, int64(len(l.Setpoints))); passed > 0 {
+func (l lowest) with(at protocol.Instant, setpoint protocol.CentiC) lowest {
+	if passed := min(int64(at)/int64(24*protocol.Hour)-l.Day, int64(len(l.Setpoints))); passed > 0 {
 		copy(l.Setpoints[passed:], l.Setpoints[:])
 		clear(l.Setpoints[:passed])
-		l.Day = int64(r.At) / int64(24*protocol.Hour)
+		l.Day = int64(at) / int64(24*protocol.Hour)
 	}
-	setpoint := max(r.Setpoint, 1)
+	setpoint = max(setpoint, 1)
 	l.Setpoints[0] = min(cmp.Or(l.Setpoints[0], setpoint), setpoint)
 	return l
 }
@@ -138,27 +206,27 @@ func (l lowest) ofWeek() (least protocol.CentiC) {
 	return least
 }
 
-func (r *readings) take(x *span, now protocol.Instant) error {
-	switch {
-	case x.err != nil:
-		return x.err
-	case math.IsNaN(x.values[indoor] + x.values[setpoint] + x.values[mainRun]):
-		return fmt.Errorf("its interval from %s lacks indoor_c, setpoint_c or main_s", stamp(x.from))
-	case x.until > now.Add(2*protocol.OneMinute):
-		return fmt.Errorf("its interval from %s has yet to end", stamp(x.from))
-	}
+func (r *readings) take(x *span) {
 	if run, news := r.totals.Add(x.from, x.until, protocol.Millis(1000*x.values[mainRun]), protocol.Millis(1000*x.values[stripsRun])); news {
-		room := device.Room{Indoor: protocol.CentiC(math.Round(100 * x.values[indoor])), Setpoint: protocol.CentiC(math.Round(100 * x.values[setpoint]))}
+		room := device.Room{Indoor: centi(x.values[indoor]), Setpoint: centi(x.values[setpoint])}
 		r.last = append(slices.Clone(r.last[max(0, len(r.last)+1-keptReadings):]), device.Reading{RunTime: run, Room: room})
 	}
-	return nil
 }
 
-func (i *interval) span() (from, until protocol.Instant, err error) {
+// span takes an interval with no duration to have the usual one.
+func (i *interval) span(now protocol.Instant) (from, until protocol.Instant, err error) {
 	start, err := time.Parse(time.RFC3339, strings.TrimSpace(i.Start))
+	if from = protocol.InstantOf(start); err == nil && strings.TrimSpace(i.Duration) == "" {
+		// OpenLEADR dates each value by the moment when it was read, which is the end of its interval, and differs a little for each.
+		if now.Sub(from) < usualInterval/2 {
+			from = from.Add(-usualInterval)
+		}
+		from = from.Add(usualInterval/10) / protocol.Instant(usualInterval) * protocol.Instant(usualInterval)
+		return from, from.Add(usualInterval), nil
+	}
 	length, lengthErr := time.ParseDuration(strings.ToLower(strings.TrimPrefix(strings.TrimSpace(i.Duration), "PT")))
 	if err != nil || lengthErr != nil || length <= 0 || length > longestInterval*time.Second {
 		return 0, 0, fmt.Errorf("its interval from %.30q lasts %.20q, and should last about five minutes", i.Start, i.Duration)
 	}
-	return protocol.InstantOf(start), protocol.InstantOf(start.Add(length)), nil
+	return from, protocol.InstantOf(start.Add(length)), nil
 }

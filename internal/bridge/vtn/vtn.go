@@ -10,15 +10,18 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"strconv"
 	"sync"
 	"time"
 
 	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/base/durable"
 	"northmere.example/rebound/internal/bridge/account"
 	"northmere.example/rebound/internal/bridge/driver"
 	"northmere.example/rebound/protocol"
@@ -48,6 +51,8 @@ type Config struct {
 	Resources []string
 	// StatePath is the file that has the registration and the events.
 	StatePath string
+	// Copied says that the file may be a copy, which another server has gone on from.
+	Copied bool
 	// Now gives zero until the time is known.
 	Now func() protocol.Instant
 	Log *slog.Logger
@@ -68,6 +73,11 @@ type Server struct {
 	garbled error
 	// distributedAt is when it was last sent the events.
 	distributedAt protocol.Instant
+	// firstReadAt is when the first reading came, and askedAgain says that the client has been asked to offer its reports again.
+	firstReadAt protocol.Instant
+	askedAgain  bool
+	// unsaved is why the state could not last be stored, or nil.
+	unsaved error
 	inquiry
 }
 
@@ -76,23 +86,59 @@ type resource struct {
 	revision int
 	// vouched says that the dispatcher has given its word on it in the present inquiry.
 	vouched bool
+	// excused says that it will give none, and stale that the resource's events must be rebuilt from the next.
+	excused, stale bool
+	// refusal is the client's last error for one of its events, until a look has told of that.
+	refusal error
 	readings
 }
 
-// Open begins to listen.
-func Open(config Config) (*Server, error) {
+// New returns a server that does not listen. Whoever calls its ServeHTTP must have checked the client.
+func New(config Config) (*Server, error) {
 	s := &Server{config: config, resources: make([]resource, len(config.Resources)), positions: map[string]int{}}
 	for i, id := range config.Resources {
 		s.positions[id] = i
 	}
-	if err := s.state.load(config.StatePath); err != nil {
+	if err := s.state.load(config.StatePath); errors.Is(err, errDamaged) {
+		config.Log.Error("the events will be rebuilt from what the servers have booked", "file", config.StatePath, "error", err)
+	} else if err != nil {
 		return nil, err
 	}
-	var err error
+	if s.state.Stale || config.Copied {
+		s.markStale()
+	}
+	if config.Copied && s.state.Registration != "" { // its host will not say so again
+		s.save()
+	}
+	return s, nil
+}
+
+// save stores the state. The client is served even if it cannot be, since a hold may have to be taken away.
+func (s *Server) save() {
+	failed := s.unsaved != nil
+	if s.unsaved = durable.WriteTwice(s.config.StatePath, &s.state); s.unsaved != nil {
+		_ = os.Remove(s.config.StatePath) // what is left must not pass for current, and the dispatcher's word shows that too
+	}
+	if failed != (s.unsaved != nil) {
+		for i := range s.resources {
+			s.resources[i].revision++
+		}
+	}
+}
+
+// Open begins to listen.
+func Open(config Config) (*Server, error) {
+	s, err := New(config)
+	if err != nil {
+		return nil, err
+	}
 	s.listener, err = tls.Listen("tcp", config.Listen, &tls.Config{
 		Certificates: []tls.Certificate{config.Certificate}, MinVersion: tls.VersionTLS12, ClientAuth: tls.RequireAnyClientCert,
-		// OpenADR 2.0b requires the last of these, with its certificates on elliptic curves.
-		CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA256},
+		// OpenADR 2.0b requires the last two, one for each kind of certificate. They are chosen only if the client offers nothing better.
+		CipherSuites: []uint16{
+			tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256,
+			tls.TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA256, tls.TLS_RSA_WITH_AES_128_CBC_SHA256,
+		},
 		VerifyConnection: func(c tls.ConnectionState) error {
 			if digest := sha256.Sum256(c.PeerCertificates[0].Raw); digest != config.Client {
 				return fmt.Errorf("the client's certificate has the fingerprint %X, which is not the account's", digest)
@@ -104,7 +150,7 @@ func Open(config Config) (*Server, error) {
 		return nil, fmt.Errorf("listening for the maker's cloud: %w", err)
 	}
 	routes := http.NewServeMux()
-	routes.HandleFunc("POST /OpenADR2/Simple/2.0b/{service}", s.serve)
+	routes.Handle("POST /OpenADR2/Simple/2.0b/{service}", s)
 	s.http = &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute, ErrorLog: slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn)}
 	go func() { _ = s.http.Serve(s.listener) }() // it ends with Close
 	return s, nil
@@ -115,15 +161,17 @@ func (s *Server) Addr() string { return s.listener.Addr().String() }
 
 // Close implements driver.Driver.
 func (s *Server) Close() {
-	_ = s.http.Close() // it has nothing to flush
-	s.mu.Lock()        // a message that is being stored ends first
+	if s.http != nil {
+		_ = s.http.Close() // it has nothing to flush
+	}
+	s.mu.Lock() // a message that is being stored ends first
 	defer s.mu.Unlock()
 }
 
 // now returns the time, or zero. The client's silence counts from when that was first known.
 func (s *Server) now() protocol.Instant {
 	now := s.config.Now()
-	s.heardAt = cmp.Or(s.heardAt, now)
+	s.heardAt, s.doubtedAt = cmp.Or(s.heardAt, now), cmp.Or(s.doubtedAt, now)
 	return now
 }
 
@@ -132,9 +180,6 @@ func (s *Server) failure(now protocol.Instant) error {
 	switch {
 	case now == 0:
 		return nil
-	case now < s.state.MuteUntil:
-		return driver.Refused(protocol.FaultCloudLogin, "%s is lost or stale, or a second bridge serves the client; no events are distributed until %s, since that would cancel those that it has",
-			s.config.StatePath, s.state.MuteUntil.Time().Format(time.RFC3339))
 	case now.Sub(s.heardAt) < silentAfter:
 		return nil
 	case s.garbled != nil:
@@ -149,16 +194,32 @@ func (s *Server) Survey(context.Context) ([]account.Shown, error) {
 	defer s.mu.Unlock()
 	now, shown := s.now(), make([]account.Shown, len(s.resources))
 	for i := range shown {
-		shown[i] = s.resources[i].survey(now)
+		shown[i] = s.survey(i, now)
 	}
 	return shown, s.failure(now)
 }
 
-func (r *resource) survey(now protocol.Instant) account.Shown {
-	if r.unreadable != nil {
-		return account.Shown{Fault: protocol.FaultCloudGarbled, Cause: r.unreadable, Doubted: !r.vouched}
+// survey takes a thermostat that has events to be online whatever its readings are, since those can be changed.
+func (s *Server) survey(position int, now protocol.Instant) account.Shown {
+	r := &s.resources[position]
+	read := len(r.last) > 0 && now.Sub(r.last[len(r.last)-1].At) < offlineAfter
+	shown := account.Shown{Online: read || now != 0 && len(s.state.Events[s.config.Resources[position]]) > 0, Cause: r.unreadable, Doubted: !r.vouched}
+	switch sure := s.mayDistribute(now); {
+	case !shown.Online && r.unreadable != nil:
+		shown.Fault = protocol.FaultCloudGarbled
+	case !sure && now < s.state.MuteUntil && now.Sub(s.doubtedAt) >= urgentWait:
+		shown.Unfit, shown.Cause = protocol.FaultCloudLogin, fmt.Errorf(
+			"%s is lost or stale, and the servers have not told of every thermostat; events wait for them or until %s, since those that are left out are cancelled",
+			s.config.StatePath, stamp(s.state.MuteUntil))
+	case s.unsaved != nil:
+		shown.Unfit, shown.Cause = protocol.FaultBridgeStore, s.unsaved
+	case r.unreadable != nil:
+		shown.Unfit = protocol.FaultCloudGarbled
+	case !read:
+		shown.Unfit = protocol.FaultCloudQuiet
 	}
-	return account.Shown{Online: len(r.last) > 0 && now.Sub(r.last[len(r.last)-1].At) < offlineAfter, Revision: strconv.Itoa(r.revision), Doubted: !r.vouched}
+	shown.Revision = strconv.Itoa(r.revision) + ":" + strconv.Itoa(int(shown.Unfit))
+	return shown
 }
 
 // Look implements driver.Driver.
@@ -166,38 +227,41 @@ func (s *Server) Look(_ context.Context, thermostats []int) ([]account.Shown, er
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, shown := s.now(), make([]account.Shown, len(thermostats))
+	if err := s.failure(now); err != nil {
+		return nil, err
+	}
 	for i, position := range thermostats {
 		r := &s.resources[position]
-		if shown[i] = r.survey(now); !shown[i].Online {
+		if shown[i] = s.survey(position, now); !shown[i].Online {
 			continue
 		}
-		shown[i].Readings = r.last
-		if entries, sure := s.state.entries(s.config.Resources[position], now); sure && s.mayDistribute(now) {
-			// No write waits for a thermostat that is away, since there is no view until the client has answered it.
-			shown[i].View = &device.View{Online: protocol.Hour, Entries: entries, Setpoint: r.last[len(r.last)-1].Setpoint}
-			shown[i].View.Lowest = s.state.Lowest[s.config.Resources[position]].ofWeek()
+		view := s.state.view(s.config.Resources[position], now)
+		view.Setpoint, view.Unsure = r.setpoint, view.Unsure || !s.mayDistribute(now) || r.stale
+		if shown[i].View, shown[i].Readings = view, r.last; r.refusal != nil {
+			shown[i].Rejected, shown[i].Cause, r.refusal = true, r.refusal, nil
 		}
 	}
-	return shown, s.failure(now)
+	return shown, nil
 }
 
 // Write implements driver.Driver.
 func (s *Server) Write(_ context.Context, thermostat int, e device.Entry) error {
-	return s.change(func(now protocol.Instant) { s.state.write(s.config.Resources[thermostat], e, now) })
+	return s.change(thermostat, func(resource string, now protocol.Instant) { s.state.write(resource, e, now) })
 }
 
 // Remove implements driver.Driver.
-func (s *Server) Remove(_ context.Context, thermostat int, e device.Entry) error {
-	return s.change(func(now protocol.Instant) { s.state.cancel(s.config.Resources[thermostat], e.Ref, now) })
+func (s *Server) Remove(_ context.Context, thermostat int, e device.Entry, landBy protocol.Minute) error {
+	return s.change(thermostat, func(resource string, now protocol.Instant) { s.state.cancel(resource, e.Ref, landBy, now) })
 }
 
-func (s *Server) change(do func(now protocol.Instant)) error {
+func (s *Server) change(thermostat int, do func(resource string, now protocol.Instant)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.now()
 	err := s.failure(now)
 	if err == nil {
-		do(now)
+		do(s.config.Resources[thermostat], now)
+		s.resources[thermostat].revision++
 	}
 	return err
 }

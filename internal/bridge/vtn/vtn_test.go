@@ -2,9 +2,11 @@ package vtn_test
 
 import (
 	"bytes"
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/rsa"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -18,6 +20,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -40,7 +43,10 @@ func must[T any](value T, err error) T {
 }
 
 func certificate() tls.Certificate {
-	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	return certificateFor(must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)))
+}
+
+func certificateFor(key crypto.Signer) tls.Certificate {
 	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
 	der := must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: must(x509.ParseCertificate(der))}
@@ -149,9 +155,11 @@ func (m *maker) readAt(indoor, setpoint string) {
 	m.send("oadrUpdateReport", text+"</interval></intervals></oadrReport>", "oadrUpdatedReport")
 }
 
-func (m *maker) optIn(id string, number int) {
-	m.send("oadrCreatedEvent", fmt.Sprintf("<eiCreatedEvent><eventResponses><eventResponse><responseCode>200</responseCode><qualifiedEventID><eventID>%s</eventID>"+
-		"<modificationNumber>%d</modificationNumber></qualifiedEventID><optType>optIn</optType></eventResponse></eventResponses></eiCreatedEvent>", id, number), "oadrResponse")
+func (m *maker) optIn(id string, number int) { m.respond(id, number, 200, "optIn") }
+
+func (m *maker) respond(id string, number, code int, opt string) {
+	m.send("oadrCreatedEvent", fmt.Sprintf("<eiCreatedEvent><eventResponses><eventResponse><responseCode>%d</responseCode><qualifiedEventID><eventID>%s</eventID>"+
+		"<modificationNumber>%d</modificationNumber></qualifiedEventID><optType>%s</optType></eventResponse></eventResponses></eiCreatedEvent>", code, id, number, opt), "oadrResponse")
 }
 
 func (m *maker) look() []account.Shown { return must(m.Look(m.Context(), []int{0, 1})) }
@@ -160,11 +168,11 @@ func (m *maker) write(version protocol.Version, until protocol.Minute) {
 	must(0, m.Write(m.Context(), 0, device.Entry{Version: version, Hold: protocol.Hold{From: begins + 10, Until: begins + until, Offset: 150}}))
 }
 
-// expect takes the version that the first thermostat should show, zero for none, or -1 for no view.
+// expect takes the version that the first thermostat should show, zero for none, or -1 for an unsure view.
 func (m *maker) expect(when string, version int) {
 	m.Helper()
 	view, got := m.look()[0].View, -1
-	if view != nil {
+	if !view.Unsure {
 		if got = 0; len(view.Entries) > 0 {
 			got = int(view.Entries[len(view.Entries)-1].Version) * len(view.Entries)
 		}
@@ -197,7 +205,7 @@ func TestAHoldShowsOnlyOnceTheClientHasOptedInToItsLastModification(t *testing.T
 	m.optIn(id, 1)
 	m.expect("with an answer to the new one", 2)
 
-	must(0, m.Remove(t.Context(), 0, m.look()[0].View.Entries[0]))
+	must(0, m.Remove(t.Context(), 0, m.look()[0].View.Entries[0], 0))
 	if e := m.send("oadrRequestEvent", "", "oadrDistributeEvent").Events; len(e) != 1 || e[0].Status != "cancelled" {
 		t.Fatalf("a removal is %+v", e)
 	}
@@ -230,27 +238,47 @@ func faultOf(err error) protocol.Fault {
 	return 0
 }
 
-func TestAServerThatHasLostItsEventsCancelsNone(t *testing.T) {
-	m := newMaker(t)
-	must(0, os.Remove(m.config.StatePath))
-	m.restart()
-	m.send("oadrPoll", "", "oadrRequestReregistration")
-	m.restart()
-	m.send("oadrCreatePartyRegistration", "<oadrProfileName>2.0b</oadrProfileName>", "oadrCreatedPartyRegistration")
-	m.send("oadrRequestEvent", "", "503 Service Unavailable")
-	if _, err := m.Survey(t.Context()); faultOf(err) != protocol.FaultCloudLogin {
-		t.Errorf("meanwhile a survey gave %v", err)
+// expectEvents takes the status and length of each event that the client should get if it asks for them all.
+func (m *maker) expectEvents(when string, want ...string) heard {
+	m.Helper()
+	h := m.send("oadrRequestEvent", "", "oadrDistributeEvent")
+	var got []string
+	for _, e := range h.Events {
+		got = append(got, e.Status+" "+e.Duration)
 	}
-	m.pass(25 * protocol.Hour)
-	m.send("oadrPoll", "", "oadrResponse")
-	m.vouch()
-	m.send("oadrRequestEvent", "", "oadrDistributeEvent")
+	if !slices.Equal(got, want) {
+		m.Errorf("%s the events are %q, and not %q", when, got, want)
+	}
+	return h
+}
+
+func TestAServerThatHasLostItsEventsCancelsNone(t *testing.T) {
+	for name, lose := range map[string]func(string) error{"lost": os.Remove, "damaged": func(path string) error { return os.WriteFile(path, []byte("x"), 0o600) }} {
+		m := newMaker(t)
+		m.hold(1, 100)
+		must(0, lose(m.config.StatePath))
+		m.reopen()
+		m.send("oadrPoll", "", "oadrRequestReregistration")
+		m.reopen()
+		m.send("oadrCreatePartyRegistration", "<oadrProfileName>2.0b</oadrProfileName>", "oadrCreatedPartyRegistration")
+		m.Vouch(1, protocol.Acknowledged{})
+		for range 5 { // the other's shard is down
+			m.pass(50 * protocol.Second)
+			m.send("oadrRequestEvent", "", "503 Service Unavailable")
+		}
+		if m.read("21"); m.look()[0].Unfit != protocol.FaultCloudLogin {
+			t.Errorf("%s: meanwhile it shows %+v", name, m.look()[0])
+		}
+		m.vouch()
+		m.expect(name, 1)
+		m.expectEvents(name, "far PT90M")
+	}
 }
 
 // hold takes the first thermostat through a new version, up to its acknowledgement. With no end, its hold is removed.
 func (m *maker) hold(version protocol.Version, until protocol.Minute) {
 	if m.acknowledged = (protocol.Acknowledged{Version: version}); until == 0 {
-		must(0, m.Remove(m.Context(), 0, m.look()[0].View.Entries[0]))
+		must(0, m.Remove(m.Context(), 0, m.look()[0].View.Entries[0], 0))
 	} else {
 		m.write(version, until)
 		m.acknowledged.Hold = protocol.Hold{From: begins + 10, Until: begins + until, Offset: 150}
@@ -259,7 +287,7 @@ func (m *maker) hold(version protocol.Version, until protocol.Minute) {
 	m.optIn(e.ID, e.Number)
 }
 
-func TestAServerFromAStaleCopyDistributesNothingUntilWhatItMissedIsOver(t *testing.T) {
+func TestAServerFromAStaleCopyDistributesOnlyWhatIsBooked(t *testing.T) {
 	ends := []protocol.Minute{100, 60, 0} // a hold, its end moved, and its removal
 	for copied := range ends {
 		for reached := copied + 1; reached <= len(ends); reached++ {
@@ -274,16 +302,13 @@ func TestAServerFromAStaleCopyDistributesNothingUntilWhatItMissedIsOver(t *testi
 			must(0, os.WriteFile(m.config.StatePath, stale, 0o600))
 			m.reopen()
 			m.send("oadrRequestEvent", "", "503 Service Unavailable")
-			if m.vouch(); copied > 0 || reached < len(ends) { // or else neither has a hold
-				m.send("oadrRequestEvent", "", "503 Service Unavailable")
-				if _, err := m.Survey(t.Context()); faultOf(err) != protocol.FaultCloudLogin {
-					t.Errorf("a copy from step %d of %d gave %v", copied, reached, err)
+			m.vouch()
+			want := [][]string{{"far PT90M"}, {"far PT50M"}, nil}[reached-1]
+			for _, e := range m.expectEvents(fmt.Sprintf("from step %d of %d", copied, reached), want...).Events {
+				if copied > 0 && e.Number < reached {
+					t.Errorf("the client has had modification %d", e.Number)
 				}
 			}
-			m.pass(105 * protocol.OneMinute)
-			m.send("oadrPoll", "", "oadrResponse")
-			m.vouch()
-			m.send("oadrRequestEvent", "", "oadrDistributeEvent")
 		}
 	}
 }
@@ -297,7 +322,7 @@ func TestATwinThatTheClientTurnsToAsksTheDispatcherAgain(t *testing.T) {
 	}
 	m.acknowledged = protocol.Acknowledged{Version: 1, Hold: protocol.Hold{From: begins + 10, Until: begins + 100, Offset: 150}}
 	m.vouch()
-	m.send("oadrRequestEvent", "", "503 Service Unavailable")
+	m.expectEvents("once it is told", "far PT90M")
 }
 
 func TestNoLateWordOrOverrideMakesAServerSeemStale(t *testing.T) {
@@ -350,7 +375,7 @@ func TestReadingsAreAskedForAndABadOneCostsOnlyItsThermostat(t *testing.T) {
 	m.send("oadrCreatedReport", "", "oadrResponse")
 	m.pass(5 * protocol.OneMinute)
 	m.read("NaN")
-	if shown := m.look(); shown[0].Fault != protocol.FaultCloudGarbled || len(shown[1].Readings) != 2 {
+	if shown := m.look(); shown[0].Unfit != protocol.FaultCloudGarbled || shown[1].Unfit != 0 || len(shown[1].Readings) != 2 {
 		t.Errorf("%+v", shown)
 	}
 	m.read("20.25")
@@ -362,6 +387,132 @@ func TestReadingsAreAskedForAndABadOneCostsOnlyItsThermostat(t *testing.T) {
 	if _, err := m.Survey(t.Context()); faultOf(err) != protocol.FaultCloudGarbled {
 		t.Errorf("a client that sends only nonsense gave %v", err)
 	}
+}
+
+// wait lets minutes pass, in which the client is in touch but does not poll.
+func (m *maker) wait(minutes int) {
+	for range 2 * minutes {
+		m.pass(30 * protocol.Second)
+		m.send("oadrResponse", "", "oadrResponse")
+	}
+}
+
+func (m *maker) remove(landBy protocol.Minute) {
+	must(0, m.Remove(m.Context(), 0, m.look()[0].View.Entries[0], landBy))
+}
+
+func TestALostCancellationIsRepeatedOnlyWhileItIsBookedOrWantedHoweverLate(t *testing.T) {
+	for landBy, late := range map[protocol.Minute]string{begins + 10: "active PT90M", 0: "cancelled PT90M"} {
+		m := newMaker(t)
+		m.hold(1, 100)
+		m.remove(landBy)
+		first := m.send("oadrPoll", "", "oadrDistributeEvent").Events[0]
+		m.wait(2)
+		if again := m.expectEvents("in time", "cancelled PT90M").Events[0]; again.Number == first.Number {
+			t.Error("a modification that ends an event is sent twice")
+		}
+		m.wait(40)
+		e := m.expectEvents("in the hold", late).Events[0]
+		m.expect("with no answer", -1)
+		m.optIn(e.ID, e.Number)
+		m.expect("with one", map[bool]int{true: 1}[landBy != 0])
+	}
+}
+
+func TestAHoldIsTakenAwayWithNoAnswerNoReadingAndNoDispatcher(t *testing.T) {
+	m := newMaker(t)
+	m.write(1, 100)
+	m.send("oadrPoll", "", "oadrDistributeEvent")
+	m.pass(40 * protocol.OneMinute)
+	m.send("oadrPoll", "", "oadrResponse")
+	m.readAt("NaN", "12.5")
+	if m.wait(2); !m.look()[0].View.Unsure || m.look()[0].View.Setpoint != 1250 {
+		t.Fatalf("it shows %+v", m.look()[0].View)
+	}
+	m.remove(0)
+	if e := m.send("oadrPoll", "", "oadrDistributeEvent").Events; len(e) != 1 || e[0].Status != "cancelled" {
+		t.Errorf("it sends %+v", e)
+	}
+}
+
+func TestAnEventThatIsOverIsNotSentAndBlocksNothing(t *testing.T) {
+	m := newMaker(t)
+	m.write(1, 30)
+	id := m.send("oadrPoll", "", "oadrDistributeEvent").Events[0].ID
+	m.wait(31)
+	m.expectEvents("after its end")
+	m.expect("with no answer", 0)
+	at := (begins + 13).Start()
+	m.send("oadrCreateOpt", "<optType>optOut</optType><createdDateTime>"+at.Time().Format(time.RFC3339)+"</createdDateTime><qualifiedEventID><eventID>"+id+"</eventID></qualifiedEventID>", "oadrCreatedOpt")
+	m.restart()
+	if d := m.look()[0].View.Dismissed; len(d) != 1 || d[0].At != at || d[0].Version != 1 {
+		t.Errorf("a late opt-out shows as %+v", d)
+	}
+}
+
+func TestARefusedChangeLeavesWhatTheThermostatHad(t *testing.T) {
+	m := newMaker(t)
+	for had := range 2 {
+		if had == 1 {
+			m.hold(1, 100)
+		}
+		m.write(2, 60)
+		e := m.send("oadrPoll", "", "oadrDistributeEvent").Events[0]
+		m.respond(e.ID, e.Number, 460, "optOut")
+		if shown := m.look()[0]; !shown.Rejected || len(shown.View.Dismissed) > 0 {
+			t.Errorf("it shows %+v", shown)
+		}
+		m.expect("after a refusal", had)
+		m.wait(2)
+		m.send("oadrPoll", "", "oadrResponse")
+	}
+}
+
+func TestAThermostatsNewIDStopsNoOther(t *testing.T) {
+	m := newMaker(t)
+	m.hold(1, 100)
+	m.config.Resources = []string{"c", "b"}
+	m.restart()
+	m.read("21")
+	must(0, m.Write(t.Context(), 1, device.Entry{Version: 1, Hold: protocol.Hold{From: begins + 20, Until: begins + 50, Offset: 150}}))
+	m.expectEvents("with a new id", "far PT90M", "far PT90M", "far PT30M")
+	m.wait(6)
+	m.expectEvents("later", "far PT90M", "far PT90M", "far PT30M")
+	m.send("oadrPoll", "", "oadrRequestReregistration") // it offers readings only then
+	m.send("oadrPoll", "", "oadrResponse")
+}
+
+func TestReadingsComeInEveryFormThatClientsSend(t *testing.T) {
+	m := newMaker(t)
+	send := func(ago protocol.Millis, point, value, quality string) {
+		m.send("oadrUpdateReport", fmt.Sprintf("<oadrReport><intervals><interval><dtstart><date-time>%s</date-time></dtstart><oadrReportPayload><rID>a:%s</rID>"+
+			"<payloadFloat><value>%s</value></payloadFloat><oadrDataQuality>%s</oadrDataQuality></oadrReportPayload></interval></intervals></oadrReport>",
+			m.config.Now().Add(-ago).Time().Format(time.RFC3339Nano), point, value, quality), "oadrUpdatedReport")
+	}
+	for _, c := range []struct {
+		ago               protocol.Millis
+		setpoint, quality string
+		readings          int
+	}{{5 * protocol.OneMinute, "21", "", 2}, {0, "21", "Quality Good - Non Specific", 3}, {0, "5", "No Quality - No Value", 3}, {0, "0", "", 3}, {0, "21", "", 4}} {
+		m.pass(5 * protocol.OneMinute)
+		send(c.ago+7, "main_s", "60", c.quality)
+		send(c.ago-3, "indoor_c", "20", c.quality)
+		send(c.ago, "setpoint_c", c.setpoint, c.quality)
+		if shown := m.look()[0]; len(shown.Readings) != c.readings || shown.Unfit != 0 || shown.View.Lowest != 2100 {
+			t.Errorf("after %+v it shows %+v", c, shown)
+		}
+	}
+}
+
+func TestAClientWithOnlyTheStandardsRSASuiteIsServed(t *testing.T) {
+	m, key := newMaker(t), must(rsa.GenerateKey(rand.Reader, 2048))
+	own := m.http.Transport.(*http.Transport).TLSClientConfig.Certificates[0]
+	m.config.Certificate = certificateFor(key)
+	m.restart()
+	m.http = m.clientWith(own)
+	config := m.http.Transport.(*http.Transport).TLSClientConfig
+	config.MaxVersion, config.CipherSuites = tls.VersionTLS12, []uint16{tls.TLS_RSA_WITH_AES_128_CBC_SHA256}
+	m.send("oadrPoll", "", "oadrResponse")
 }
 
 func TestOnlyTheAccountsOwnClientIsServed(t *testing.T) {

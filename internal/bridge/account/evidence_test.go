@@ -1,0 +1,154 @@
+package account_test
+
+import (
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/bridge/account"
+	"northmere.example/rebound/protocol"
+)
+
+// moveEnd issues the hold that a home stores, with another end some minutes from now.
+func (r *rig) moveEnd(h *home, until protocol.Minute) {
+	hold := h.entries[0].Hold
+	hold.Until = r.now.Minute() + until
+	r.issue(0, hold)
+}
+
+// stop kills the only bridge for some minutes.
+func (r *rig) stop(d int) {
+	r.bridges[0].Account, r.bridges[0].deadUntil = nil, r.now.Add(minutes(d))
+}
+
+func TestAWriteOnItsWayUndoesNoOverride(t *testing.T) {
+	for name, meanwhile := range map[string]func(*rig){
+		"with no fault":      func(*rig) {},
+		"through a crash":    func(r *rig) { r.stop(10) },
+		"with no dispatcher": func(r *rig) { r.bridges[0].cutOffUntil = r.now.Add(minutes(25)) },
+	} {
+		r, h := withOneHold(t, 8)
+		r.losses = 100
+		r.moveEnd(h, 300)
+		r.run(200 * protocol.Second)
+		r.dismiss(h)
+		r.losses = 0
+		r.pass(h, device.Errand{Kind: device.Write, Entry: device.Entry{Version: h.issued, Hold: h.offered().Hold}})
+		meanwhile(r)
+		if r.run(minutes(18)); len(h.entries) > 0 {
+			t.Errorf("%s the room is held again: %s", name, h)
+		}
+		if r.run(minutes(10)); h.overrides != 1 {
+			t.Errorf("%s, %d overrides are recorded", name, h.overrides)
+		}
+	}
+}
+
+func TestNoOverrideIsMadeUpFromWhatABridgeDid(t *testing.T) {
+	for name, play := range map[string]func(*rig, *home){
+		"a moved end that passes while it is down": func(r *rig, h *home) {
+			r.moveEnd(h, 20)
+			r.run(minutes(5))
+			r.stop(30)
+		},
+		"a copy from before a moved end": func(r *rig, h *home) {
+			old := slices.Clone(r.bridges[0].stores)
+			r.moveEnd(h, 100)
+			r.run(minutes(5))
+			r.stop(1)
+			r.bridges[0].stores, r.bridges[0].copied = old, true
+		},
+		"a copy from before a release": func(r *rig, h *home) {
+			old := slices.Clone(r.bridges[0].stores)
+			r.release(0)
+			r.run(minutes(10))
+			r.stop(1)
+			r.bridges[0].stores = old // nothing on its host says so
+		},
+	} {
+		r, h := withOneHold(t, 8)
+		play(r, h)
+		if r.run(minutes(100)); h.overrides > 0 || h.held != h.issued {
+			t.Errorf("after %s, %d overrides are recorded: %s", name, h.overrides, h)
+		}
+	}
+}
+
+func TestAnOverrideIsRecordedOnceWhateverStoresAreLost(t *testing.T) {
+	r, h := withOneHold(t, 8)
+	for range 3 {
+		r.bridges[0].wipe()
+		r.stop(1)
+		r.run(minutes(10))
+		r.dismiss(h)
+		if r.run(minutes(5)); h.overrides != 1 {
+			t.Fatalf("%d are recorded", h.overrides)
+		}
+	}
+}
+
+func TestAHoldThatRanUnseenIsNeverDeclined(t *testing.T) {
+	for _, inTouch := range []bool{true, false} {
+		r := newRig(t, 1, 1, 1)
+		r.run(minutes(3))
+		h, plan := r.homes[0], r.issue(0, r.holdIn(8, 40))
+		r.run(5 * protocol.Second)
+		if r.downUntil = r.now.Add(minutes(50)); !inTouch {
+			h.onlineAt = r.now.Add(minutes(45))
+		}
+		if r.run(minutes(150)); h.report.Declined != 0 || (h.held == plan.Version) != inTouch || r.bridges[0].stores[0].Memory.Writing.Plan != nil {
+			t.Errorf("with a thermostat that stayed in touch (%t): %s", inTouch, h)
+		}
+	}
+}
+
+func TestARestoreDelaysNoAnswer(t *testing.T) {
+	r, h := withOneHold(t, 120)
+	h.issued = protocol.FirstVersion(1) - 1
+	r.issue(0, protocol.Hold{})
+	if r.run(minutes(8)); len(h.entries) > 0 || h.held != h.issued {
+		t.Error(h)
+	}
+}
+
+func TestABridgeThatCannotWriteSaysSo(t *testing.T) {
+	for name, c := range map[string]struct {
+		fails func(r *account.Request, count int) bool
+		reply account.Reply
+	}{
+		"one refusal that asks for an hour": {func(_ *account.Request, count int) bool { return count == 1 }, account.Reply{Fault: protocol.FaultCloudThrottles, Unsent: true, Wait: protocol.Hour}},
+		"a token that may only read":        {func(r *account.Request, _ int) bool { return r.Errand.Kind == device.Write }, account.Reply{Fault: protocol.FaultCloudLogin, Unsent: true}},
+		"failing looks":                     {func(r *account.Request, _ int) bool { return !r.Surveys() }, account.Reply{Fault: protocol.FaultCloudDown}},
+	} {
+		r := newRig(t, 1, 5, 1)
+		r.run(minutes(4))
+		var requests, surveys int
+		r.refuse = func(request *account.Request) (reply account.Reply) {
+			if requests++; request.Surveys() {
+				surveys++
+			}
+			if c.fails(request, requests) {
+				reply = c.reply
+			}
+			return reply
+		}
+		r.run(minutes(3))
+		r.issue(0, r.holdIn(30, 60))
+		if r.run(minutes(18)); r.homes[4].report.Fault != c.reply.Fault || surveys > 7 {
+			t.Errorf("after %s, another thermostat reports fault %d, and there were %d surveys", name, r.homes[4].report.Fault, surveys)
+		}
+	}
+}
+
+func TestALongRetryAfterKeepsNoRoomHeld(t *testing.T) {
+	r, h := withOneHold(t, 8)
+	r.refuse = func(*account.Request) account.Reply {
+		r.refuse = nil
+		return account.Reply{Fault: protocol.FaultCloudThrottles, Unsent: true, Wait: protocol.Hour}
+	}
+	r.run(minutes(4))
+	r.release(0)
+	if r.run(minutes(6)); len(h.entries) > 0 {
+		t.Error(h)
+	}
+}
