@@ -5,6 +5,8 @@
 A maker's cloud knows no versions and no fencing. A write takes minutes, or is lost, and its "OK" shows nothing. The bridge may crash or run twice at any moment. Yet each answer that it gives frees a booking, so no answer may ever turn out false.
 The first `device.Timed` kept one write open and trusted its own memory of it. With two bridges, one could decline a plan that the other was writing.
 
+[A later entry](the-bridge-knows-what-it-saw.md) has the rules for overrides and stale stores.
+
 ## Who may write
 
 | Option | Why not, or why |
