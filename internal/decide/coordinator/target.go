@@ -19,6 +19,9 @@ func AskRests(r *control.Retarget, move *control.Move) *owner.Query {
 // Where it is lower, each gives up the same share of its promise. Where it is higher, each adds the same share of what it has to spare.
 // A section that can no longer give its promise keeps it, and the others keep as much in hand.
 func Divide(move *control.Move, sections []owner.SectionRest) (control.Target, []shard.TargetPart) {
+	for i := range sections {
+		move.Postpone(sections[i].From)
+	}
 	var drag commitment.Watts
 	parts, unfit := make([]commitment.Profile, len(sections)), make([]commitment.Profile, len(sections))
 	for i := range sections {

@@ -106,3 +106,13 @@ func TestATargetIsDivided(t *testing.T) {
 		}
 	}
 }
+
+func TestARaiseBeginsNoSoonerThanItWasPlannedFor(t *testing.T) {
+	sections := []owner.SectionRest{{Transformer: "a", Steps: halves(10e3, 10e3), Most: 20e3, From: rest.From}, {Transformer: "b", Most: 30e3, From: rest.From + 1}}
+	move := control.NewMove(rest, sections[0].Steps, 50e3, false)
+	answer, parts := Divide(&move, sections)
+	want := control.Target{From: rest.From + 1, Asked: 50e3, Admitted: 50e3, Decision: schema.Admitted}
+	if !reflect.DeepEqual(answer, want) || !reflect.DeepEqual(parts, []shard.TargetPart{{Transformer: "a", Promised: 20e3}, {Transformer: "b", Promised: 30e3}}) {
+		t.Errorf("it is admitted %+v, in parts of %v", answer, parts)
+	}
+}

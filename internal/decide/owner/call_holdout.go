@@ -290,7 +290,7 @@ func (s *section) outgrowsHoldout(errand *Errand, e *shard.Event) (work func(), 
 	if draw := e.Draw(s.index); draw != nil && draw.Core != nil && e.Target != nil {
 		part, _ = e.Promised(s.index).Within(e.Target.Span).Peak()
 	}
-	if part == 0 || part <= e.Promised(s.index).At(e.Target.From-1) {
+	if part == 0 || part <= s.beforeTarget(e) {
 		return nil, func() bool { return false }
 	}
 	r := s.reachOf(e.Event)
@@ -299,6 +299,15 @@ func (s *section) outgrowsHoldout(errand *Errand, e *shard.Event) (work func(), 
 	}
 	// With most homes yet to be heard, it cannot tell. narrowHoldouts looks again.
 	return work, func() bool { return 2*r.away <= r.homes && s.needsSpares(e, narrow(part), r.most) }
+}
+
+// beforeTarget returns what the section gave until an event's latest target. If that has replaced all of the promise, it is the call's ask, which a draw with homes to spare has met.
+func (s *section) beforeTarget(e *shard.Event) commitment.Watts {
+	if had := e.Promised(s.index).Within(commitment.Span{From: e.Start, Until: e.Target.From}); len(had) > 0 {
+		return had.At(e.Target.From - 1)
+	}
+	_, homes := s.order(&e.Order)
+	return commitment.Watts(askOf(0, e.AskPerHome, homes))
 }
 
 // narrowHoldouts takes back the homes that a call had room to leave out, once its section must give more or has less to give.

@@ -19,6 +19,7 @@ type reach struct {
 	question
 	event  protocol.EventID
 	most   protocol.Watts
+	from   protocol.Minute
 	sizing *planner.Sizing
 	// revisions is as otherRevisions gave it.
 	revisions int32
@@ -59,7 +60,7 @@ func (s *section) reachOf(id protocol.EventID) *reach {
 func (s *section) seekReach(errand *Errand, e *shard.Event, from protocol.Minute, sized *planner.Sizing) (found *reach, work func()) {
 	found = s.newReach(e)
 	rest := commitment.Span{From: max(from, e.Start, s.owner.now.Minute()+shard.Notice), Until: e.End}
-	if rest.Empty() || len(s.members) == 0 {
+	if found.from = rest.From; rest.Empty() || len(s.members) == 0 {
 		return found, nil
 	}
 	planned, _ := s.order(&e.Order)

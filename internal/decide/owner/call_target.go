@@ -28,14 +28,16 @@ type SectionRest struct {
 	Transformer string
 	// Each of these is for the worst minute. Most is under Promised if it could not promise as much again. Drag is as in a commitment.
 	Promised, Most, Drag commitment.Watts
+	// From is the first minute of Most, if it has planned a raise. That is later than was asked if the clock has moved on meanwhile.
+	From protocol.Minute `json:",omitempty"`
 	// Steps is its promise in each minute, and Unfit the part of that which passes the nameplates of the devices that it may still hold.
 	Steps, Unfit commitment.Profile `json:",omitempty"`
 }
 
-// Within returns its promise in the minutes that it was asked about. An owner of the last release tells only the worst.
+// Within returns its promise in some of the minutes that it was asked about. An owner of the last release tells only the worst.
 func (r *SectionRest) Within(rest commitment.Span) commitment.Profile {
 	if len(r.Steps) > 0 {
-		return r.Steps
+		return r.Steps.Within(rest)
 	}
 	return commitment.Flat(rest, r.Promised)
 }
@@ -113,7 +115,7 @@ func (s *section) rest(e *shard.Event, span commitment.Span, planned *reach) Sec
 	rest.Promised, rest.Unfit = rest.Steps.Lowest(span), rest.Steps.Over(commitment.Flat(span, s.owner.state.Resources(span, s.members...).Rated))
 	rest.Drag, _ = e.Commitment(s.index).Drag.Within(span).Peak()
 	if rest.Most = rest.Promised; planned != nil {
-		rest.Most = commitment.Watts(planned.most)
+		rest.Most, rest.From = commitment.Watts(planned.most), planned.from
 	}
 	return rest
 }

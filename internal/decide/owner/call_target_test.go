@@ -28,13 +28,17 @@ func (r *rig) most() float64 {
 }
 
 func (r *rig) retarget(event protocol.EventID, kW float64) {
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: r.retargeted(event, kW)})
+}
+
+func (r *rig) retargeted(event protocol.EventID, kW float64) shard.Order {
 	order := r.state.Event(event).Order
 	order.Revision++
 	order.Target = &shard.Target{
 		Revision: order.Revision, Span: commitment.Span{From: r.minute(shard.Notice), Until: order.End},
 		Parts: []shard.TargetPart{{Transformer: "t0", Promised: protocol.WattsOf(kW)}},
 	}
-	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	return order
 }
 
 // moved returns an event's order with its end moved.
@@ -223,6 +227,48 @@ func TestANewOwnerEndsAHoldoutOnlyForARaiseThatNeedsIt(t *testing.T) {
 		r.retarget(1, kW)
 		if has := len(r.state.Event(1).LeftOut); had == 0 || has < had != needed {
 			t.Errorf("%d homes were left out, and after a raise to %.1f kW, %d are", had, kW, has)
+		}
+	}
+}
+
+func TestALowerTargetThatBeginsWithItsCutKeepsTheHoldout(t *testing.T) {
+	t.Parallel()
+	r := newOneFeeder(t, 5)
+	r.admit(1, 5, 10, 400, func(order *shard.Order) { order.Seed, order.Homes = 1, 1200 })
+	r.run(2)
+	had := len(r.state.Event(1).LeftOut)
+	if r.retarget(1, 39); had == 0 || len(r.state.Event(1).LeftOut) != had {
+		t.Errorf("%d homes were left out, and now %d are", had, len(r.state.Event(1).LeftOut))
+	}
+}
+
+func TestPromisesFollowTheControlGroupThroughAForcedGate(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		// differ returns the control group's order, having left the shard with another.
+		differ func(*rig) shard.Order
+		want   commitment.Watts
+	}{
+		"a target that the shard missed": {func(r *rig) shard.Order { return r.retargeted(1, 20) }, 20_000},
+		"a target that was lost": {func(r *rig) shard.Order {
+			order := r.state.Event(1).Order
+			r.retarget(1, 1)
+			return order
+		}, 4000},
+		"an extension that was lost": {func(r *rig) shard.Order {
+			order := r.state.Event(1).Order
+			r.change(&shard.Verdict{Stage: shard.Admitted, Order: r.moved(1, 30)})
+			return order
+		}, 4000},
+	} {
+		r := lightCut(t)
+		order := test.differ(r)
+		r.change(&shard.Overrule{Generation: 1, Torn: true, Forced: true, Promises: true, Verdicts: []shard.Verdict{{Stage: shard.Admitted, Order: order}}})
+		r.change(new(shard.DateDoubt))
+		r.run(3)
+		r.checkReplicas()
+		if c := r.state.Event(1).Commitment(0); c.Promised.At(order.End-1) != test.want || c.Revision != order.Revision || c.Cut != order.Cut() {
+			t.Errorf("%s: the section has %+v, for %+v", name, c, order)
 		}
 	}
 }

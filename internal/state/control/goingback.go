@@ -40,7 +40,7 @@ func (s *State) Overruled() uint32 { return s.overruled }
 
 // Overrule returns what makes a shard agree with this state, after it has gone back. torn is described on shard.Overrule.
 func (s *State) Overrule(id grid.Shard, held *shard.State, torn bool) *shard.Overrule {
-	o := &shard.Overrule{Generation: s.overruled, Torn: torn}
+	o := &shard.Overrule{Generation: s.overruled, Torn: torn, Promises: true}
 	for _, theirs := range held.Events {
 		if e := s.event(theirs.Event); e != nil {
 			o.Verdicts = append(o.Verdicts, e.verdict())

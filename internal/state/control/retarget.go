@@ -96,6 +96,14 @@ func NewMove(rest commitment.Span, promised commitment.Profile, asked commitment
 	return m
 }
 
+// Postpone has a raise begin no sooner than the first minute for which it has been planned.
+func (m *Move) Postpone(from protocol.Minute) {
+	if !m.Raised.Empty() && from > m.Raised.From {
+		m.Rest.From, m.Raised.From = from, from
+		m.Promised = m.Promised.Within(m.Rest)
+	}
+}
+
 // Kept returns what stays of the promise if nothing is added.
 func (m *Move) Kept() commitment.Profile { return m.Promised.Under(commitment.Flat(m.Rest, m.Asked)) }
 

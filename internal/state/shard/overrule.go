@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -30,6 +31,8 @@ type Overrule struct {
 	Forced bool `wire:"360"`
 	// Undated are the events whose verdicts take back the whole cut, since it is not yet known how much of it has passed.
 	Undated []protocol.EventID `wire:"550"`
+	// Promises says that sections' promises follow the verdicts too. Earlier releases left them as they were.
+	Promises bool `wire:"551,since8"`
 }
 
 func (o *Overrule) apply(a *applier) error {
@@ -57,7 +60,10 @@ func (o *Overrule) apply(a *applier) error {
 			e.UndatedEnd = max(e.UndatedEnd, e.End)
 		}
 		if len(verdicts) > 0 && verdicts[0].Order.Event == e.Event {
-			a.overruleEvent(e, &verdicts[0])
+			was := *e
+			if a.overruleEvent(e, &verdicts[0]); o.Promises && was.Stage == Admitted && verdicts[0].Stage == Admitted {
+				a.overrulePromises(e, &was.Order)
+			}
 			verdicts = verdicts[1:]
 		} else {
 			a.overruleEvent(e, &Verdict{Order: e.Order, Stage: Refused})
@@ -115,6 +121,23 @@ func (a *applier) overruleEvent(e *Event, v *Verdict) {
 		a.giveUp(e, formerEnd)
 	}
 	a.rebase(&e.Order)
+}
+
+// overrulePromises brings an event's promises into line with an order that has taken the place of another, which may be earlier or later.
+func (a *applier) overrulePromises(e *Event, was *Order) {
+	if e.UndatedEnd == 0 { // or some of what it has given up may prove to have passed
+		e.trimCommitments()
+	}
+	lost := was.Target != nil && (e.Target == nil || e.Target.Revision < was.Target.Revision)
+	for i := range e.Commitments {
+		c := &e.Commitments[i]
+		c.Revision = min(c.Revision, e.Revision)
+		if lost { // what the target replaced is gone, so the promise goes on as it was just before
+			rest := commitment.Span{From: was.Target.From, Until: c.Cut.Until}
+			c.Promised = c.Promised.Within(commitment.Span{From: e.Start, Until: rest.From}).Plus(commitment.Flat(rest, c.Promised.At(rest.From-1)))
+		}
+	}
+	a.retarget(e, was.Revision)
 }
 
 // DateDoubt follows an Overrule, at the first time that can be trusted. A restore may have been made long

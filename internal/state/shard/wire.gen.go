@@ -3242,6 +3242,11 @@ func (m *Overrule) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if w.Has(8) {
+		if m.Promises {
+			w.Bool(551, bool(m.Promises))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3270,6 +3275,8 @@ func (m *Overrule) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 551:
+			wire.ReadBool(r, &m.Promises)
 		default:
 			r.Skip()
 		}
@@ -3285,6 +3292,7 @@ func (m *Overrule) ClearWire() {
 	wire.Zero(&m.Unknown)
 	wire.Zero(&m.Forced)
 	wire.Zero(&m.Undated)
+	wire.Zero(&m.Promises)
 }
 
 // WriteWire is for package wire.
