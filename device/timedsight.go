@@ -184,8 +184,13 @@ func (t *Timed) judge(timer protocol.Millis) (reportNow bool) {
 // The dispatcher then charges for a thermostat that may run at any time.
 func (t *Timed) overrideHold(timer protocol.Millis, e Entry, at protocol.Instant) bool {
 	m, until := &t.memory, e.Hold.Until+protocol.EarlyRise
-	if m.OverrideUntil >= e.Hold.Until {
+	if m.OverrideUntil >= e.Hold.Until || max(e.Hold.From, at.Minute()) < m.OverrideUntil { // it is another end of a hold that is overridden
 		return false
+	}
+	for _, other := range t.view.Entries {
+		if other.Hold.From < e.Hold.Until {
+			until = max(until, other.Hold.Until+protocol.EarlyRise)
+		}
 	}
 	note := protocol.Note{Kind: protocol.NoteOverride, At: at, Plan: e.Version}
 	if held := t.Hold(); held.Any() && held.From < e.Hold.Until && e.Hold.From < held.Until {

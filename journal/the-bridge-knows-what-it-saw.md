@@ -54,4 +54,4 @@ By the cloud's own holds, it checks that every hold and restart is booked, that 
 
     go test ./internal/bridge/account -run BothDrivers -seeds 1000 -first-seed 10000 -v
 
-An override must be recorded wherever [there is evidence](../docs/bridge.md#overrides). The test's first 400 seeds found eleven faults in rules that I had thought sound. Among them were a removal that stayed an excuse for ever, a cancellation that came back with the wrong version, and two older faults.
+An override must be recorded wherever [there is evidence](../docs/bridge.md#overrides). Its first few hundred seeds found faults in rules that I had thought sound. Among them were a removal that stayed an excuse for ever, a cancellation that came back with the wrong version, and two older faults.

@@ -57,7 +57,9 @@ type running struct {
 
 	requests, failures uint64
 	countedAt          time.Time
-	complainedAt       map[protocol.Fault]time.Time
+	// paceAt is when the account's pace is next stored.
+	paceAt       protocol.Millis
+	complainedAt map[protocol.Fault]time.Time
 }
 
 type outgoing struct {
@@ -95,6 +97,7 @@ func (b *Bridge) openAccount(folder Folder) (_ *running, err error) {
 	if r.driver, config.Limits, err = makers[settings.Driver].open(folder, &settings, host{b.config.Zone, r.now, r.log, r.store.copied && !upgraded}); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), r.store.close())
 	}
+	r.store.get(paceKey, &config.Pace)
 	r.account, r.replies = account.New(config), make(chan replied, config.AtOnce)
 	r.count()
 	return r, nil
@@ -234,6 +237,9 @@ func (r *running) count() {
 			s.SignedIn++
 		}
 	}
-	r.stats.Store(&s)
+	if r.stats.Store(&s); r.timer() >= r.paceAt {
+		r.store.set(paceKey, r.account.Pace())
+		r.paceAt = r.timer() + protocol.OneMinute
+	}
 	r.countedAt = time.Now()
 }

@@ -36,6 +36,9 @@ type store struct {
 // A copy of a file has another time of its last change, which no program can set. So a store has a file, and that file's time under a key that is no device's.
 const sealFile, sealKey = "SEAL", "\x00seal"
 
+// paceKey has the account's pace.
+const paceKey = "\x00pace"
+
 var errLocked = errors.New("another bridge is running")
 
 // openStore fails only with errLocked.

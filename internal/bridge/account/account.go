@@ -47,6 +47,8 @@ type Member struct {
 type Config struct {
 	Limits
 	Members []Member
+	// Pace is as the account's last bridge had found it, or zero.
+	Pace Pace
 	// Epoch is the machine's time. Reports are numbered by it, so that those of two bridges interleave.
 	Epoch protocol.Instant
 	// Send takes a member's report, which is valid only during the call.
@@ -93,6 +95,9 @@ type thermostat struct {
 func New(config Config) *Account {
 	a := &Account{config: config, thermostats: make([]thermostat, len(config.Members))}
 	a.gap, a.changes.of = a.leastGap(), a.thermostats
+	if p := config.Pace; p.PerMinute == config.PerMinute {
+		a.gap, a.sureGap, a.latency = max(a.gap, p.Gap), p.SureGap, p.Latency
+	}
 	lots := make([]uint64, len(config.Members))
 	for i, m := range config.Members {
 		timed, _ := device.NewTimed(m.Varies, device.Boot{Tick: ReportEvery, Store: m.Store, Memory: m.Memory}) // it has a tick and a store

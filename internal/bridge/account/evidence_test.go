@@ -152,3 +152,53 @@ func TestALongRetryAfterKeepsNoRoomHeld(t *testing.T) {
 		t.Error(h)
 	}
 }
+
+func TestAThermostatWhoseWritesNeverLandIsNotPromised(t *testing.T) {
+	r := newRig(t, 1, 1, 1)
+	r.losses = 100
+	r.run(minutes(1))
+	r.issue(0, r.holdIn(60, 90))
+	if r.run(minutes(20)); r.homes[0].report.Fault != protocol.FaultCloudRejects {
+		t.Errorf("it reports fault %d", r.homes[0].report.Fault)
+	}
+}
+
+func TestAThermostatWithOldReadingsIsNotPromised(t *testing.T) {
+	r := newRig(t, 1, 1, 1)
+	r.homes[0].readings = []device.Reading{{RunTime: protocol.RunTime{At: r.now}}}
+	for _, want := range []protocol.Fault{0, protocol.FaultCloudGarbled} {
+		if r.run(minutes(35)); r.homes[0].report.Fault != want {
+			t.Errorf("it reports fault %d, and not %d", r.homes[0].report.Fault, want)
+		}
+	}
+}
+
+func TestARestartKeepsTheNoticeThatAThrottlingCloudNeeds(t *testing.T) {
+	r := newRig(t, 1, 300, 1)
+	r.allowance = 20
+	r.run(minutes(4))
+	agreed := account.New(account.Config{Limits: r.limits, Members: slices.Repeat([]account.Member{{Store: new(device.RAMStore)}}, 300)}).Census(0).Notice
+	for i := range r.homes {
+		r.issue(i, r.holdIn(100, 120))
+	}
+	r.run(minutes(10))
+	b := r.bridges[0]
+	b.pace = b.Pace()
+	r.stop(0)
+	if r.run(protocol.Second); b.Census(0).Notice < 2*agreed {
+		t.Errorf("it asks for %d minutes, where the agreed allowance needs %d", b.Census(0).Notice, agreed)
+	}
+}
+
+func TestTurningDownUnderTwoEndsIsOneOverride(t *testing.T) {
+	r, h := withOneHold(t, 8)
+	r.moveEnd(h, 300)
+	r.run(minutes(1))
+	r.bridges[0].wipe()
+	r.stop(1)
+	h.setpoint = 1250
+	h.excuse()
+	if r.run(minutes(5)); h.overrides != 1 || len(h.entries) > 0 {
+		t.Errorf("%d overrides are recorded: %s", h.overrides, h)
+	}
+}

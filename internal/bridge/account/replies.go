@@ -96,6 +96,10 @@ type trouble struct {
 	// refusals counts the writes and removals that have failed in a row, the last at refusedAt. A look that succeeds says nothing of those.
 	refusals  int
 	refusedAt protocol.Millis
+	// unseen counts the writes that have been accepted since one was last seen to land. The last was of version wrote, at wroteAt.
+	unseen  int
+	wrote   protocol.Version
+	wroteAt protocol.Millis
 }
 
 // faultOf returns what a thermostat should report of its route.
@@ -136,7 +140,9 @@ func (a *Account) Finish(timer protocol.Millis, r *Request, reply Reply) {
 		}
 		if changes := r.Errand.Kind != device.Look; changes && reply.Fault == 0 {
 			t.refusals, a.changeStreak = 0, streak{}
-			t.Accepted(timer, r.Errand)
+			if t.Accepted(timer, r.Errand); r.Errand.Kind == device.Write {
+				t.unseen, t.wrote, t.wroteAt = t.unseen+1, r.Errand.Entry.Version, timer
+			}
 		} else if changes && !general {
 			t.refusals, t.refusedAt = t.refusals+1, timer
 		} else if changes {
@@ -214,6 +220,15 @@ func (t *thermostat) strike(timer protocol.Millis, fault protocol.Fault, alone b
 	}
 }
 
+// countLosses takes a cloud that keeps accepting writes which never land to reject them.
+func (t *thermostat) countLosses(timer protocol.Millis, v *device.View) {
+	if !v.Unsure && slices.ContainsFunc(v.Entries, func(e device.Entry) bool { return e.Version >= t.wrote }) {
+		t.unseen = 0
+	} else if t.unseen >= failuresToProbe && v.Asked >= t.wroteAt+protocol.Millis(protocol.WriteTime)*protocol.OneMinute {
+		t.unseen, t.rejectedUntil = 0, timer+rejectedFor
+	}
+}
+
 func (a *Account) takeSurvey(timer protocol.Millis, shown []Shown) {
 	a.surveyAt = timer + a.config.SurveyEvery
 	for i := range a.thermostats {
@@ -242,6 +257,7 @@ func (a *Account) takeLook(timer protocol.Millis, r *Request, i int, s *Shown) {
 	}) {
 		t.rejectedUntil = timer + rejectedFor
 	}
+	t.countLosses(timer, &view)
 	if t.See(timer, view) {
 		t.Step(timer)
 		a.send(timer, t, true)

@@ -52,6 +52,17 @@ type pace struct {
 	lookedLast bool
 }
 
+// Pace is what has been learned of a cloud's speed under an allowance, in milliseconds. A bridge that forgot it would give too short a notice.
+type Pace struct {
+	PerMinute float64 `json:"per_minute"`
+	Gap       float64 `json:"gap"`
+	SureGap   float64 `json:"sure_gap"`
+	Latency   float64 `json:"latency"`
+}
+
+// Pace returns it.
+func (a *Account) Pace() Pace { return Pace{a.config.PerMinute, a.gap, a.sureGap, a.latency} }
+
 func (a *Account) leastGap() float64 {
 	return float64(protocol.OneMinute) / (used * a.config.PerMinute)
 }

@@ -46,6 +46,7 @@ type rig struct {
 // home is a thermostat, and the dispatcher's account of it.
 type home struct {
 	entries   []device.Entry
+	readings  []device.Reading
 	setpoint  protocol.CentiC
 	revision  int
 	offline   bool
@@ -77,6 +78,7 @@ type bridge struct {
 	// copied says that the stores are empty or a copy.
 	copied      bool
 	driver      driver.Driver
+	pace        account.Pace
 	booted      protocol.Instant
 	deadUntil   protocol.Instant
 	cutOffUntil protocol.Instant
@@ -104,7 +106,7 @@ func (r *rig) chance(percent int) bool { return r.dice.IntN(100) < percent }
 
 func (r *rig) boot(b *bridge) {
 	said := make([][2]protocol.Version, len(b.stores))
-	config := account.Config{Limits: r.limits, Epoch: r.now, Send: func(member int, report *protocol.Report, _ bool) {
+	config := account.Config{Limits: r.limits, Pace: b.pace, Epoch: r.now, Send: func(member int, report *protocol.Report, _ bool) {
 		if answer := [2]protocol.Version{report.Held, report.Declined}; answer != said[member] {
 			said[member] = answer
 			r.tell(r.homes[member], "bridge %d holds %d and declines %d", slices.Index(r.bridges, b), report.Held, report.Declined)
@@ -199,7 +201,7 @@ func (r *rig) serve(b *bridge, request *account.Request) (reply account.Reply) {
 		for _, i := range request.Members {
 			h := r.homes[i]
 			view := &device.View{Online: r.now.Sub(h.onlineAt), Adds: true, Entries: slices.Clone(h.entries), Setpoint: h.setpoint}
-			reply.Shown = append(reply.Shown, account.Shown{Fault: h.fault, Online: !h.offline, View: view})
+			reply.Shown = append(reply.Shown, account.Shown{Fault: h.fault, Online: !h.offline, View: view, Readings: h.readings})
 		}
 	case request.Errand.Kind == device.Remove && r.homes[request.Members[0]].keepsHold:
 		return account.Reply{Fault: protocol.FaultCloudDown}

@@ -205,6 +205,27 @@ func (t *trial) play(plans, mishaps int) {
 		}
 		t.restart(t.dice.IntN(3), minutes(1))
 	}
+	t.expectChange(t.holdIn(15, 200))
+	t.expectFloor()
+}
+
+// expectFloor has a resident turn far down, and requires that only their hold goes. The bridge has just started again, and reaches no server.
+func (t *trial) expectFloor() {
+	t.restart(0, minutes(1))
+	t.bridge.cutOffUntil = t.now.Add(minutes(25))
+	cold := t.homes[t.dice.IntN(len(t.homes))]
+	cold.setpoint = 1250
+	cold.excuse()
+	before := cold.overrides
+	t.run(minutes(25))
+	for i, h := range t.homes {
+		if h.wasHeld == (h == cold) {
+			t.fail(h, "home %d is held (%t) at a setpoint of %d", i, h.wasHeld, h.setpoint)
+		}
+	}
+	if t.run(minutes(5)); cold.overrides != before+1 {
+		t.fail(cold, "%d overrides are recorded for the removal", cold.overrides-before)
+	}
 }
 
 func TestBothDriversKeepThePromisesThroughFaultsOverridesAndOldStores(t *testing.T) {

@@ -308,6 +308,25 @@ func TestAnUnknownReadingHidesNoHold(t *testing.T) {
 	}
 }
 
+func TestARestartJustAfterAMovedEndReadsTheResidentsOwnSetpoint(t *testing.T) {
+	r := newRig(t, evening, cloud.Thermostat{})
+	r.moment.Setpoint = 1700
+	_, err := r.write(5, 200)
+	r.check(err)
+	r.pass(60)
+	old := r.look().View.Entries[0]
+	_, err = r.write(-55, 30)
+	r.check(errors.Join(err, r.Remove(t.Context(), 0, old, 0)))
+	r.pass(4)
+	r.Driver = ecobee.Open(r.config)
+	for range 3 {
+		if got := r.look().View.Setpoint; got < 1690 || got > 1710 {
+			t.Fatalf("the resident is said to have set %d", got)
+		}
+		r.pass(1)
+	}
+}
+
 func TestNoHoldIsPlannedThatWouldDoNothingOrTooMuch(t *testing.T) {
 	event := func(kind, from, until string, tenths int) func(map[string]any) {
 		return func(said map[string]any) {
@@ -324,6 +343,7 @@ func TestNoHoldIsPlannedThatWouldDoNothingOrTooMuch(t *testing.T) {
 		"a vacation at 14 °C":        {event("vacation", "18:00:00", "23:00:00", 572), 50},
 		"a hold until the next step": {event("hold", "16:00:00", "22:00:00", 700), 0},
 		"a hold that is about over":  {event("hold", "16:00:00", "17:22:00", 700), 650},
+		"events switched off":        {func(said map[string]any) { said["settings"].(map[string]any)["drAccept"] = "never" }, 0},
 		"a lowest setting of 19 °C":  {func(said map[string]any) { said["settings"].(map[string]any)["heatRangeLow"] = 662 }, 100},
 	} {
 		r := newRig(t, evening, cloud.Thermostat{})

@@ -48,6 +48,8 @@ type described struct {
 		HasHeatPump bool
 		// HeatRangeLow is the lowest setpoint that it can be given, or zero.
 		HeatRangeLow int
+		// DRAccept says whether its resident lets events run.
+		DRAccept string
 	}
 	Location *struct {
 		TimeZone         string
@@ -156,6 +158,9 @@ func (t *thermostat) take(said *described, zone *time.Location) (shown account.S
 		view.Setpoint = t.ownSetpoint(t.seenAt.Minute(), temperature(heat), running)
 	}
 	if said.Settings != nil && !slices.Contains([]string{"heat", "auto", "auxHeatOnly"}, said.Settings.HVACMode) {
+		view.Lowest = noLeeway
+	}
+	if said.Settings != nil && len(view.Entries) == 0 && slices.Contains([]string{"never", "defaultDecline"}, said.Settings.DRAccept) {
 		view.Lowest = noLeeway
 	}
 	t.limit(*said.Events, view)
@@ -273,6 +278,10 @@ func (t *thermostat) takeReadings(said *described, running bool) (taken []device
 	last, err := time.Parse(time.DateTime, r.LastReadingTimestamp)
 	if err != nil || protocol.InstantOf(last) > t.seenAt.Add(readingEvery) {
 		return nil, errors.Join(fmt.Errorf("its last reading is dated %.30q", r.LastReadingTimestamp), err)
+	}
+	// A moved end is written as a hold from then on. At a first look, readings with the present setpoint were held as the present is.
+	if t.own == 0 && running && !slices.ContainsFunc(r.DesiredHeat, func(heat int) bool { return heat != said.Runtime.DesiredHeat }) {
+		t.ran.From = min(t.ran.From, protocol.InstantOf(last).Add(-readingsAtOnce*readingEvery).Minute())
 	}
 	const longestRun = int(readingEvery / protocol.Second)
 	for i := range readingsAtOnce {
