@@ -102,7 +102,9 @@ func TestABackupByHandIsEncryptedAndOutlivesTheLossOfEitherKey(t *testing.T) {
 	u.check(server.Start())
 	u.run(0, "backup", "policy", "--recipient", strings.TrimSpace(u.run(0, "backup", "keygen", policyKey)), "--profile", u.ProfilePath())
 	u.run(0, take...)
-	u.run(0, "backup", "verify", path, "--key", policyKey)
+	if said := u.run(0, "backup", "verify", path, "--key", policyKey); !strings.Contains(said, must(u.admin.BackupPolicy(u.ctx))(t).Recipients[0]) {
+		t.Errorf("it does not say whose key will open a restored cluster's backups:\n%s", said)
+	}
 	server.Kill()
 	u.run(0, salvage...)
 	u.run(1, "backup", "verify", path, "--key", setup.SecretsPath(server.Dir))

@@ -43,6 +43,8 @@ type Contents struct {
 	Scheduled []schema.Event `json:"scheduled,omitempty"`
 	Cutting   []schema.Event `json:"cutting,omitempty"`
 	Webhook   bool           `json:"webhook,omitempty"`
+	// Recipients are the keys to which the cluster encrypts its backups.
+	Recipients []string `json:"recipients,omitempty"`
 	// RetentionDays is the retention in force. Zero is for ever.
 	RetentionDays int `json:"retention_days,omitempty"`
 	// RealTime is when it was taken by a wall clock, or zero.
@@ -51,8 +53,6 @@ type Contents struct {
 	Latest protocol.Instant `json:"-"`
 	// founderNumber is described on control.State.
 	founderNumber func(name string) uint64
-	// recipients are those of the cluster's policy for backups.
-	recipients []string
 }
 
 // Verify reads all of a backup as a restore would, and fails unless it is whole.
@@ -92,7 +92,7 @@ func read(header setup.BackupHeader, data io.Reader) (Contents, error) {
 		return Contents{}, err
 	}
 	contents.describe(state, host.Restore{Taken: header.Taken, Latest: contents.Latest}.BackupTime(state, header.Cluster.Clock))
-	contents.founderNumber, contents.recipients = state.FounderNumber, state.BackupPolicy().Recipients
+	contents.founderNumber, contents.Recipients = state.FounderNumber, state.BackupPolicy().Recipients
 	if contents.Undated && !header.Cluster.Clock.Simulated() {
 		contents.RealTime = contents.Taken
 	}
@@ -182,7 +182,7 @@ func Salvage(dir, scratch string, w io.Writer, choose func(policy []age.Recipien
 	if err != nil {
 		return Contents{}, err
 	}
-	policy, err := ParseRecipients(contents.recipients)
+	policy, err := ParseRecipients(contents.Recipients)
 	if err != nil {
 		return Contents{}, err
 	}

@@ -3,6 +3,7 @@ package host
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/timekeeper"
@@ -94,7 +95,7 @@ func (h *Host) brief(worker string) answer {
 
 // report is a worker's answer to a visit.
 func (h *Host) report() answer {
-	a := answer{Report: &workerReport{Name: h.with.Worker, Run: h.with.Incarnation, Description: *h.describe(), Willing: h.Ready() && h.with.Willing()}}
+	a := answer{Report: &workerReport{Name: h.with.Worker, Run: h.with.Incarnation, Description: *h.describe(), Willing: h.Ready() && h.with.Willing() && !h.stuck()}}
 	a.Report.Strength, a.Report.Cost = h.strength.Load(), h.cost.Load()
 	for _, g := range h.shards {
 		var epoch uint64
@@ -107,4 +108,12 @@ func (h *Host) report() answer {
 		a.Time, a.Timer = k.Reading(), h.readTimer()
 	}
 	return a
+}
+
+// stuck reports whether some shard's turn has taken longer than a worker may take to begin an owner. Check-ins go on regardless.
+func (h *Host) stuck() bool {
+	return slices.ContainsFunc(h.shards, func(g *Shard) bool {
+		began := time.Duration(g.turnBegan.Load())
+		return began != 0 && h.Elapsed()-began > startLimit
+	})
 }

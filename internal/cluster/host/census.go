@@ -66,10 +66,12 @@ func (c *census) hindrance(name string) string {
 	case slices.Contains(c.draining, name):
 		return "it is drained"
 	case !known || s.said.Run == 0:
+	case s.said.Description.Format < c.host.Level():
+		return "it runs an earlier version, which cannot read the cluster's format"
 	case c.oldGateway:
 		return "a gateway runs an earlier version, which cannot reach workers"
 	case !s.said.Willing:
-		return "it is stopping, or no gateway reaches it"
+		return "it is stopping or stuck, or no gateway reaches it"
 	case s.visited-s.sure > workerExpiry:
 		return "it is not sure of the time"
 	}
@@ -123,27 +125,31 @@ func (c *census) starting(id grid.Shard, t *tenure) bool {
 	return t.holder.Worker != "" && (int(id) > len(owning) || owning[id-1] != t.epoch)
 }
 
-// failedToStart reports whether a worker's lease is over, though it had time for an owner and was never seen with one. One that has given a shard
+// failedToStart reports whether a worker's lease is over, and it was never seen with an owner. One that has given a shard
 // back, as when no leader confirmed the lease, is as good as any other. So is one that is slow with the rest: a server would be slower still.
 func (c *census) failedToStart(g *Shard, t *tenure) bool {
-	lasted, over := c.now-t.since, g.tenure.Load().epoch != t.epoch || c.lapsed(g, t)
-	return t.holder.Worker != "" && g.begun.Load() != t.epoch && over && lasted >= workerExpiry && (!c.overloaded || lasted > startLimit) && c.hindrance(t.holder.Worker) == ""
+	lasted := c.now - t.since
+	// A short lease that was not given back may only have been moved on.
+	over := g.released.Load() == t.epoch || lasted >= workerExpiry && (g.tenure.Load().epoch != t.epoch || c.lapsed(g, t))
+	return t.holder.Worker != "" && g.begun.Load() != t.epoch && over && (!c.overloaded || lasted > startLimit) && c.hindrance(t.holder.Worker) == ""
 }
 
 // shunFailedStarts keeps every shard from such a worker for a while. Each server sees the lease end, so the leaders of other shards do so too.
 func (c *census) shunFailedStarts() {
 	for _, g := range c.host.shards {
 		now := g.tenure.Load()
-		t := cmp.Or(g.watched, now)
-		if g.watched = now; t.epoch == g.blamed || !c.failedToStart(g, t) {
-			continue
+		for _, t := range [...]*tenure{cmp.Or(g.watched, now), now} {
+			if t.epoch == g.blamed || !c.failedToStart(g, t) {
+				continue
+			}
+			g.blamed = t.epoch
+			c.host.workers.update(t.holder.Worker, func(s *sighted) {
+				s.noteFailure(c.now)
+				s.shunned = c.now + max(s.probation, min(c.now-t.since, startLimit))
+				c.sighted[t.holder.Worker] = *s
+			})
 		}
-		g.blamed = t.epoch
-		c.host.workers.update(t.holder.Worker, func(s *sighted) {
-			s.noteFailure(c.now)
-			s.shunned = c.now + max(s.probation, min(c.now-t.since, startLimit))
-			c.sighted[t.holder.Worker] = *s
-		})
+		g.watched = now
 	}
 }
 

@@ -56,6 +56,8 @@ type Shard struct {
 	failed   bool
 	failedAt atomic.Int64
 	spoiling atomic.Bool
+	// turnBegan is the timer's reading at the start of the present turn, or zero.
+	turnBegan atomic.Int64
 	// turn holds the inputs of the present turn that have yet to be passed on.
 	turn []input
 	// errands holds the steps of errands that wait for the next turn. endErrands ends those of the present owner.

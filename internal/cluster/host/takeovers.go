@@ -62,6 +62,8 @@ func (l *line) fill(awake *Shard) {
 // admittedTurn is Turn, less a takeover or views for which the shard must wait in line.
 func (g *Shard) admittedTurn(ctx context.Context, onBeat bool) (owned, worked bool) {
 	h := g.host
+	g.turnBegan.Store(int64(h.Elapsed()))
+	defer g.turnBegan.Store(0)
 	due, pressing := g.takeoverDue()
 	if due {
 		h.viewers.leave(g) // or its place would stand empty for as long as the takeover

@@ -39,7 +39,7 @@ type workerReport struct {
 	Name        string      `wire:"1"`
 	Run         uint64      `wire:"2"`
 	Description Description `wire:"3"`
-	// Willing is false while it is stopping, or has no gateway.
+	// Willing is false while it is stopping or stuck, or has no gateway.
 	Willing bool `wire:"4"`
 	// Owning has, by shard, the epoch of its running owner, or zero.
 	Owning []uint64 `wire:"5"`

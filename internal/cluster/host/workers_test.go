@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 )
 
 func TestAWorkerThatKeepsFailingWaitsLongerEachTime(t *testing.T) {
@@ -62,7 +65,7 @@ func TestASilenceOfCheckInsOrOfAnswersStartsAProbation(t *testing.T) {
 func TestAWorkerThatLosesALeaseBeforeItHasAnOwnerIsGivenNoShardForLongerEachTime(t *testing.T) {
 	h := New(Surroundings{Shards: 1, Scheduler: sched.Machine{}})
 	h.Attach(caughtUp{})
-	w, now := &sighted{said: workerReport{Run: 1, Willing: true}}, time.Hour
+	w, now := &sighted{said: workerReport{Run: 1, Willing: true, Description: Description{Format: wire.CurrentFormat}}}, time.Hour
 	h.workers.byName["w"] = w
 	look := func(lease *tenure) {
 		h.shards[0].tenure.Store(lease)
@@ -78,5 +81,32 @@ func TestAWorkerThatLosesALeaseBeforeItHasAnOwnerIsGivenNoShardForLongerEachTime
 			t.Fatalf("it is shunned for %v, want %d s", w.shunned-now, want)
 		}
 		now = w.shunned
+	}
+	h.shards[0].released.Store(7)
+	if look(&tenure{holder: shard.Holder{Worker: "w", Run: 1}, epoch: 7, since: now}); w.shunned <= now {
+		t.Error("it gave a lease back at once, and may have the next")
+	}
+}
+
+func TestAWorkerThatCannotReadTheClustersFormatIsGivenNoShard(t *testing.T) {
+	said := workerReport{Run: 1, Willing: true, Description: Description{Format: wire.CurrentFormat - 1}}
+	c := census{host: New(Surroundings{}), sighted: map[string]sighted{"w": {said: said}}}
+	for _, level := range []wire.Level{wire.CurrentFormat - 1, wire.CurrentFormat} {
+		if c.host.noteLevel(ControlGroup, level); (c.hindrance("w") != "") != (level == wire.CurrentFormat) {
+			t.Errorf("at level %d its hindrance is %q", level, c.hindrance("w"))
+		}
+	}
+}
+
+func TestAWorkerWhoseTurnNeverEndsIsStuck(t *testing.T) {
+	b := newBench(t)
+	b.pass(time.Second, false)
+	var stuck bool
+	b.inputs <- func(*owner.Owner, protocol.Instant) {
+		b.timer += 2 * startLimit
+		stuck = b.host.stuck()
+	}
+	if b.admittedTurn(t.Context(), true); !stuck || b.host.stuck() {
+		t.Errorf("stuck in the turn: %v; after it: %v", stuck, b.host.stuck())
 	}
 }

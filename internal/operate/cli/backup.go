@@ -162,6 +162,9 @@ func writeContents(p page, c backup.Contents) {
 	}
 	p.row("Gateways", cmp.Or(strings.Join(c.Gateways, ", "), "none"))
 	p.row("Workers", cmp.Or(strings.Join(c.Workers, ", "), "none"))
+	for _, key := range c.Recipients {
+		p.row("Backups open with", key)
+	}
 	span := func(e schema.Event) string {
 		return fmt.Sprintf("%s, %s to %s", eventTitle(e), e.Call.Start.In(c.Taken.Location()).Format("Mon 2 Jan 15:04"), e.End.In(c.Taken.Location()).Format("15:04 MST"))
 	}
@@ -177,7 +180,10 @@ func writeChores(p page, c backup.Contents) {
 	p.line("Once it runs:")
 	p.line("  Those under Access have their tokens again, but for %s, who has a new one. Remove any who have left since.", control.FirstAdmin)
 	p.line("  The gateways and workers that are named above have access again. Repeat the removals of gateways and workers made since the backup.")
-	p.line("  Repeat the imports and the revocations of devices, too.")
+	p.line("  Repeat the medical exclusions, opt-outs, imports, revocations of devices and changes of settings, too.")
+	if len(c.Recipients) > 0 {
+		p.line("  New backups are encrypted to the recipients above. If one was retired since, change them at once with 'rebound backup policy'.")
+	}
 	p.line("  Statements issued since the backup are lost, and the keys are the backup's. The webhook for residents' notices is off.")
 	if len(c.Cutting) > 0 {
 		p.line("  An event that had begun goes on. Cancel it again if it was cancelled since.")

@@ -43,10 +43,10 @@ func nodeCommand(use, short, defaultDir string, run func(context.Context, string
 					stop()
 				}()
 			}
-			options := &slog.HandlerOptions{Level: level}
-			var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
+			options, out := &slog.HandlerOptions{Level: level}, &impatientLog{to: command.ErrOrStderr()}
+			var handler slog.Handler = slog.NewTextHandler(out, options)
 			if asJSON {
-				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
+				handler = slog.NewJSONHandler(out, options)
 			}
 			slog.SetDefault(slog.New(handler))
 			err := run(trace.Into(ctx, traceDir), dir, slog.Default())
