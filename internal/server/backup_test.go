@@ -16,6 +16,7 @@ import (
 	"northmere.example/rebound/internal/cluster/backup"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/verify/short"
+	"northmere.example/rebound/schema"
 )
 
 type fullDisk struct{}
@@ -152,5 +153,27 @@ func TestABackupOfARestoredClusterIsDatedAfterItsSource(t *testing.T) {
 	u, _ := old.restoreAt(path, vacantAddress(t)) // so no device bears its time out
 	if source, next := must(backup.Verify(path))(t).Taken, must(backup.Verify(u.saveBackup()))(t).Taken; !next.After(source) {
 		t.Errorf("a backup of %v was restored, and the next is dated %v", source, next)
+	}
+}
+
+func TestAnEventThatHadNotBegunWaitsAfterARestoreOfABackupTakenOnAWrongClock(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	old := simulated(t, 1)
+	old.load()
+	old.vouchForClocks()
+	old.connect(old.Servers()...)
+	old.call(old.admin, smallCall("later", "f0"))
+	old.Servers()[0].Kill()
+	old.check(old.Servers()[0].Start())
+	old.eventually("its clock is stepped", func() bool { return old.admin.InjectFault(old.ctx, schema.Fault{ClockStepS: 5 * 3600}) == nil })
+	old.eventually("it guesses by that", func() bool {
+		status, err := old.admin.Status(old.ctx)
+		return err == nil && status.Now.After(evening.Add(4*time.Hour))
+	})
+	path := old.saveBackup()
+	old.Servers()[0].Kill()
+	if u, _ := old.restoreAt(path, vacantAddress(t)); !must(u.admin.Events(u.ctx))(t)[0].Unconfirmed {
+		t.Error("the event counts as begun, though it may have been cancelled since")
 	}
 }
