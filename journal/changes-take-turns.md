@@ -20,6 +20,8 @@ It differs from a call in one way: plans are booked just after the answer, and n
 
 A raise uses the same search as a call beside other events. A confirmation starts from the dry run's aim, since two searches differ by a few percent and it must get 99% of its figure. That aim is simulated again, and the figure is dropped unless it is borne out. A dry run or an unconfirmed raise starts from nothing, because an aim that was found as homes came back had held later raises down.
 
+On one partition of 2,000 like homes, a raise took 0.08 s of processor time, and the preview of a call 0.12. It has not been timed at full size. From a kept figure it had taken under a second for 600,000 homes.
+
 An extension that is not confirmed on a figure was already planned, booked and only then admitted. It now waits only for confirmed ones, so a shard that is down seldom holds it up.
 
 ## Minute by minute

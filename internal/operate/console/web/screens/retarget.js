@@ -28,6 +28,7 @@ export function retarget(shown) {
         consequences: [
           facts({ Asked: write(target.asked_kw), 'New target': !refused && `${write(target.admitted_kw)} from ${clock(target.from)} to ${clock(event.end)}` }),
           target.decision !== 'admitted' && h('p.problem.decision', {}, `This would be ${words(target.decision)}. ${target.reason}`),
+          target.decision === 'admitted' && target.reason && h('p.problem', {}, target.reason),
           h('p.muted', {}, 'It stays one event, with one report and settlement. Under a lower target, homes come back in booked turns.')],
         verb: refused ? 'Move the target' : `Move the target to ${write(target.admitted_kw)}`,
         act: !refused && (async () => {
