@@ -57,7 +57,7 @@ func loadNode(ctx context.Context, dir string, role identity.NodeRole, log *slog
 	if err := setup.CheckAuthority(dir); err != nil {
 		return nil, err
 	}
-	credentials, err := identity.Load(dir)
+	credentials, err := identity.LoadAs(dir, config.Name, role)
 	if err != nil {
 		return nil, fmt.Errorf("%w; if it is damaged, invite this node again with 'rebound cluster add'", err)
 	}

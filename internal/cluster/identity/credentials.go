@@ -43,6 +43,9 @@ func (b Bundle) Save(dir string) error {
 type Credentials struct {
 	path  string
 	trust atomic.Pointer[trust]
+	// name and role, unless empty, are the only ones that its certificate may have.
+	name string
+	role NodeRole
 
 	mu          sync.Mutex
 	file        os.FileInfo // of the last attempt to read path
@@ -50,8 +53,11 @@ type Credentials struct {
 }
 
 // Load reads the bundle saved in dir.
-func Load(dir string) (*Credentials, error) {
-	c := &Credentials{path: filepath.Join(dir, NodeFile)}
+func Load(dir string) (*Credentials, error) { return LoadAs(dir, "", "") }
+
+// LoadAs is Load for a node that runs from dir. It takes no other node's certificate, now or later, since it would be removed with that node.
+func LoadAs(dir, name string, role NodeRole) (*Credentials, error) {
+	c := &Credentials{path: filepath.Join(dir, NodeFile), name: name, role: role}
 	if err := c.readTrust(); err != nil {
 		return nil, fmt.Errorf("reading this node's credentials: %w", err)
 	}
@@ -78,6 +84,9 @@ func (c *Credentials) refresh() error {
 	certificate, err := tls.X509KeyPair(pair, pair)
 	if err != nil {
 		return err
+	}
+	if named := nodeOf(certificate.Leaf); c.name != "" && (named.Name != c.name || named.Role != c.role) {
+		return fmt.Errorf("it belongs to the %s %s, and this is the %s %s, so put its own back", named.Role, named.Name, c.role, c.name)
 	}
 	if err := c.readTrust(); err != nil { // a new invitation may have brought another authority
 		return err
