@@ -32,6 +32,8 @@ type provider struct {
 	// failure, unless zero, is the status of every request for tokens, and excuse its error code.
 	failure int
 	excuse  string
+	// outage, unless zero, is the status of every request.
+	outage int
 }
 
 func (p *provider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -44,6 +46,8 @@ func (p *provider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case p.down:
 		w.WriteHeader(http.StatusServiceUnavailable)
+	case p.outage != 0:
+		w.WriteHeader(p.outage)
 	case r.URL.Path == "/keys":
 		fmt.Fprintf(w, `{"keys": [{"kty": "OKP", "crv": "Ed25519", "x": %q}]}`, encode(key[ed25519.SeedSize:]))
 	case r.URL.Path != "/token":
@@ -219,6 +223,56 @@ func TestAccessOutlivesTheProvidersLastYesOnlyWhileItIsDown(t *testing.T) {
 		}
 		if until := review(0, ""); !until.Equal(session.Expires) {
 			t.Errorf("a yes after %d %s left the session until %v, not %v", c.status, c.code, until, session.Expires)
+		}
+	}
+}
+
+func TestAProviderThatFailsAcrossARestartIsJudgedByItsAnswer(t *testing.T) {
+	u := start(t, local.Options{Servers: 1, Shards: 1})
+	p := &provider{groups: map[string]string{"ann": "admins"}, refresh: map[string]string{}}
+	defer signOnBy(u, p, 0).Close()
+	session := must(u.admin.SignIn(u.ctx, schema.SignOnCode{Code: "ann", Verifier: "v"}))(t)
+	u.Servers()[0].Kill()
+	p.Lock()
+	p.down = true
+	p.Unlock()
+	b, stop := runHere(u)
+	defer stop()
+	must(u.admin.SignOn(u.ctx))(t) // the client waits for it
+	for _, c := range []struct {
+		status int
+		whole  bool
+	}{{503, true}, {500, false}, {0, true}} {
+		p.Lock()
+		p.down, p.outage = false, c.status
+		p.Unlock()
+		err := b.ReviewSessions(u.ctx)
+		until, inAnHour := must(b.Authenticate(u.ctx, session.Token))(t).Expires, b.Host.Clock.Now().Add(b.Config.Cluster.Clock.Scaled(time.Hour)).Time()
+		if (err == nil) != (c.status == 0) || until.After(inAnHour) != c.whole {
+			t.Errorf("after %d, the session lasts until %v: %v", c.status, until, err)
+		}
+	}
+}
+
+func TestAYesWithNoGroupsUndoesARefusal(t *testing.T) {
+	u := start(t, local.Options{Servers: 1, Shards: 1})
+	u.Servers()[0].Kill()
+	b, stop := runHere(u)
+	defer stop()
+	for setting, hours := range map[int]time.Duration{0: 1, 12: 12} {
+		p := &provider{groups: map[string]string{"unlisted": "admins"}, refresh: map[string]string{}, excuse: "invalid_request"}
+		defer signOnBy(u, p, setting).Close()
+		scaled, began := b.Config.Cluster.Clock.Scaled, b.Host.Clock.Now()
+		token := must(u.admin.SignIn(u.ctx, schema.SignOnCode{Code: "unlisted", Verifier: "v"}))(t).Token
+		for _, failure := range []int{400, 0, 0, 400, 0} {
+			p.Lock()
+			p.failure = failure
+			p.Unlock()
+			_ = b.ReviewSessions(u.ctx)
+			until := must(b.Authenticate(u.ctx, token))(t).Expires
+			if whole := !until.Before(began.Add(scaled(hours * time.Hour)).Time()); whole != (failure == 0) || until.After(b.Host.Clock.Now().Add(scaled(hours*time.Hour)).Time()) {
+				t.Errorf("after %d, a session of %d hours lasts %v", failure, hours, until.Sub(began.Time()))
+			}
 		}
 	}
 }

@@ -65,13 +65,25 @@ func (b *Backend) provider(ctx context.Context) (*discovered, error) {
 	if err != nil || settings.Issuer == "" {
 		return nil, err
 	}
-	if known := b.discovered.Load(); known != nil && known.settings.Version == settings.Version && b.Host.Elapsed()-known.at < discoveryLife {
+	found, err := b.discover(ctx, settings)
+	if err != nil {
+		return nil, schema.Errorf(schema.Unavailable, "this server cannot reach the provider of single sign-on; try another, or use a token")
+	}
+	return found, nil
+}
+
+// discover reads the provider's description, if that is due. Beside an error it returns the last that it read, if any.
+func (b *Backend) discover(ctx context.Context, settings schema.SignOn) (known *discovered, err error) {
+	if known = b.discovered.Load(); known != nil && known.settings.Version != settings.Version {
+		known = nil
+	}
+	if known != nil && b.Host.Elapsed()-known.at < discoveryLife {
 		return known, nil
 	}
 	found := &discovered{settings: settings, at: b.Host.Elapsed()}
 	if found.Provider, err = signon.Discover(ctx, settings); err != nil {
 		b.Log.Warn("could not reach the provider of single sign-on", "error", err)
-		return nil, schema.Errorf(schema.Unavailable, "this server cannot reach the provider of single sign-on; try another, or use a token")
+		return known, err
 	}
 	b.discovered.Store(found)
 	return found, nil
@@ -135,23 +147,35 @@ func (b *Backend) ReviewSessions(ctx context.Context) (failure error) {
 	if len(sessions) == 0 {
 		return err
 	}
-	provider, err := b.provider(ctx)
-	if provider == nil || provider.settings.Version != sessions[0].Settings { // a token must not follow a change of provider
+	settings, err := read(ctx, b, surely((*control.State).SignOn))
+	if err != nil || settings.Version != sessions[0].Settings { // a token must not follow a change of provider
 		return err
+	}
+	provider, undiscovered := b.discover(ctx, settings)
+	review := func(session *control.SignIn) error {
+		if provider != nil {
+			return b.reviewSession(ctx, provider, session)
+		}
+		grant := grantOf(session)
+		return errors.Join(undiscovered, b.heed(ctx, session, grant, signon.Standing{Grant: grant, Verdict: signon.VerdictOf(undiscovered)}, settings))
 	}
 	for some := range slices.Chunk(sessions, reviewsAtOnce) {
 		if !b.leadsControl() { // a refresh token that is used twice may be revoked
 			break
 		}
 		errs := make([]error, len(some))
-		sched.Each(b.Host, len(some), func(i int) { errs[i] = b.reviewSession(ctx, provider, &some[i]) })
+		sched.Each(b.Host, len(some), func(i int) { errs[i] = review(&some[i]) })
 		failure = cmp.Or(failure, cmp.Or(errs...))
 	}
 	return failure
 }
 
+func grantOf(session *control.SignIn) signon.Grant {
+	return signon.Grant{Subject: session.Subject, Refresh: session.Refresh, Lists: session.Lists, Unanswered: session.Unanswered, Reusable: session.Reusable}
+}
+
 func (b *Backend) reviewSession(ctx context.Context, provider *discovered, session *control.SignIn) error {
-	grant := signon.Grant{Subject: session.Subject, Refresh: session.Refresh, Lists: session.Lists, Unanswered: session.Unanswered, Reusable: session.Reusable}
+	grant := grantOf(session)
 	stored := grant
 	if !grant.Reusable { // the request may spend the token, and this server may not live to say so
 		stored.Unanswered = true
@@ -160,23 +184,40 @@ func (b *Backend) reviewSession(ctx context.Context, provider *discovered, sessi
 		}
 	}
 	s, err := provider.Review(ctx, grant, session.Role)
-	left := b.Config.Cluster.Clock.Scaled(timeLeft(s.Verdict, provider.settings))
-	if b.Host.Clock.Now().Add(left) >= session.Until {
+	return errors.Join(err, b.heed(ctx, session, stored, s, provider.settings))
+}
+
+// heed records a standing, if that changes a session whose grant is stored.
+func (b *Backend) heed(ctx context.Context, session *control.SignIn, stored signon.Grant, s signon.Standing, settings schema.SignOn) error {
+	if s.Verdict == signon.Unlisted && settings.SessionHours != 0 {
+		s.Verdict = signon.Vouched // the admin has said how long groups are trusted
+	}
+	scaled, now := b.Config.Cluster.Clock.Scaled, b.Host.Clock.Now()
+	left := scaled(timeLeft(s.Verdict))
+	hourEnds := session.Until.Add(session.Withheld() - scaled((usualSessionHours-blindSessionHours)*time.Hour))
+	switch {
+	case s.Verdict == signon.Unlisted && hourEnds > max(session.Until, now):
+		// A refusal has taken part of its hour. A yes can only give back everything, so the rest is taken again.
+		if err := b.recordReview(ctx, session, signon.Standing{Grant: s.Grant, Verdict: signon.Vouched}, 0); err != nil {
+			return err
+		}
+		left = hourEnds.Sub(now)
+	case now.Add(left) >= session.Until:
 		left = 0
 	}
-	if s.Lost == "" && s.Grant == stored && left == 0 && (s.Verdict != signon.Vouched || !session.Doubted()) {
-		return err
+	if s.Lost == "" && s.Grant == stored && left == 0 && (s.Verdict != signon.Vouched || session.Withheld() == 0) {
+		return nil
 	}
-	return errors.Join(err, b.recordReview(ctx, session, s, left))
+	return b.recordReview(ctx, session, s, left)
 }
 
 // timeLeft returns how long access outlives the provider's last yes once it has given another verdict, or zero for no new limit.
 // A provider that is down sets none: nobody can be removed there, and the storm that took it down is when operators are needed.
-func timeLeft(verdict signon.Verdict, settings schema.SignOn) time.Duration {
-	switch {
-	case verdict == signon.Refused:
+func timeLeft(verdict signon.Verdict) time.Duration {
+	switch verdict {
+	case signon.Refused:
 		return refusedSessionLength
-	case verdict == signon.Unclear, verdict == signon.Unlisted && settings.SessionHours == 0:
+	case signon.Unclear, signon.Unlisted:
 		return blindSessionHours * time.Hour
 	}
 	return 0

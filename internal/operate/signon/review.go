@@ -55,7 +55,7 @@ func (p *Provider) Review(ctx context.Context, grant Grant, role schema.Role) (S
 		return Standing{Verdict: Removed, Lost: "the provider no longer vouches for them"}, nil
 	}
 	if err != nil {
-		s.Verdict, s.Unanswered = verdictOf(err), s.Unanswered || mayHaveSpent(err)
+		s.Verdict, s.Unanswered = VerdictOf(err), s.Unanswered || mayHaveSpent(err)
 		return s, err
 	}
 	s.Refresh, s.Unanswered, s.Reusable = tokens.RefreshToken, false, tokens.RefreshToken == grant.Refresh
@@ -63,14 +63,14 @@ func (p *Provider) Review(ctx context.Context, grant Grant, role schema.Role) (S
 	if idToken(tokens) != "" {
 		claims, err = p.signedClaims(ctx, tokens)
 	}
-	if err == nil {
+	if err == nil && claims[p.groupsClaim()] == nil {
 		err = p.complete(ctx, tokens, claims)
 	}
 	// Providers leave out an empty list of groups, but some give none at all after the sign-in.
 	s.Lists = s.Lists || err == nil && claims[p.groupsClaim()] != nil
 	switch {
 	case err != nil:
-		s.Verdict = Unclear
+		s.Verdict = VerdictOf(err)
 	case !s.Lists:
 		s.Verdict = Unlisted
 	case claims["sub"] != grant.Subject || p.membership(claims).Role != role:
@@ -83,8 +83,20 @@ func (p *Provider) Review(ctx context.Context, grant Grant, role schema.Role) (S
 
 var comeBackLater = []int{http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}
 
-// verdictOf judges a request for tokens that failed. Providers disagree on the code for a dead token, so any is a refusal unless it is known to be about something else.
-func verdictOf(err error) Verdict {
+// pages makes "come back later" from any page look like no answer. The library would give its status only as text.
+type pages struct{ http.RoundTripper }
+
+func (p pages) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := p.RoundTripper.RoundTrip(request)
+	if err == nil && request.Method == http.MethodGet && slices.Contains(comeBackLater, response.StatusCode) {
+		response.Body.Close()
+		return nil, errors.New(response.Status)
+	}
+	return response, err
+}
+
+// VerdictOf judges a request that failed. Providers disagree on the code for a dead token, so any is a refusal unless it is known to be about something else.
+func VerdictOf(err error) Verdict {
 	refusal, answered := errors.AsType[*oauth2.RetrieveError](err)
 	_, unreached := errors.AsType[*url.Error](err)
 	switch {

@@ -41,7 +41,7 @@ func Discover(ctx context.Context, settings schema.SignOn) (_ *Provider, err err
 		}
 	}
 	// A redirect would take the client's secret to an address that no admin named.
-	p := &Provider{settings: settings, web: &http.Client{Transport: transport, Timeout: patience, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}}
+	p := &Provider{settings: settings, web: &http.Client{Transport: pages{transport}, Timeout: patience, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}}
 	p.oidc, err = oidc.NewProvider(oidc.ClientContext(ctx, p.web), settings.Issuer)
 	return p, err
 }

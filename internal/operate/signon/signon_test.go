@@ -85,3 +85,22 @@ func TestTryingTheSecretInTheOtherWayHidesNoRefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageOfUserInfoThatIsDownIsNoFailure(t *testing.T) {
+	for status, want := range map[int]signon.Verdict{503: signon.Down, 429: signon.Down, 500: signon.Unclear, 401: signon.Unclear} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if w.Header().Set("Content-Type", "application/json"); r.URL.Path == "/info" {
+				w.WriteHeader(status)
+			}
+			fmt.Fprintf(w, `{"issuer": "http://%s", "token_endpoint": "http://%[1]s/token", "userinfo_endpoint": "http://%[1]s/info", "access_token": "a", "refresh_token": "next"}`, r.Host)
+		}))
+		t.Cleanup(server.Close)
+		provider, err := signon.Discover(t.Context(), schema.SignOn{Issuer: server.URL, ClientID: "rebound"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if s, err := provider.Review(t.Context(), signon.Grant{Refresh: "first", Lists: true}, schema.RoleAdmin); s.Verdict != want || s.Refresh != "next" {
+			t.Errorf("%d gives %+v, %v", status, s, err)
+		}
+	}
+}

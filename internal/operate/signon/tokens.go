@@ -60,6 +60,6 @@ func refusesClient(err error) bool {
 // refusesRequest reports whether it gave one of the vaguer answers with which providers meet credentials in the wrong place.
 func refusesRequest(err error) bool {
 	refusal, ok := errors.AsType[*oauth2.RetrieveError](err)
-	return ok && refusal.Response.StatusCode < http.StatusInternalServerError && verdictOf(err) != Down &&
+	return ok && refusal.Response.StatusCode < http.StatusInternalServerError && VerdictOf(err) != Down &&
 		slices.Contains([]string{"", "invalid_request", "unauthorized_client"}, refusal.ErrorCode)
 }

@@ -86,8 +86,8 @@ type SignIn struct {
 	withheld protocol.Millis `wire:"1374,since7"`
 }
 
-// Doubted reports whether the provider's next yes would lengthen it.
-func (i *SignIn) Doubted() bool { return i.withheld > 0 }
+// Withheld returns how much the provider's next yes would lengthen it.
+func (i *SignIn) Withheld() protocol.Millis { return i.withheld }
 
 func (i *SignIn) key() string { return string(i.TokenHash) }
 
@@ -188,7 +188,7 @@ func (r *Reviewed) apply(s *State, c *Command) (Outcome, error) {
 			renewed.since, renewed.Length = c.Proposed, r.Left
 			renewed.endAt(end)
 		}
-		if r.Vouched && renewed.Doubted() {
+		if r.Vouched && renewed.withheld > 0 {
 			renewed.endAt(renewed.Until.Add(renewed.withheld))
 			renewed.Length, renewed.withheld = renewed.Length+renewed.withheld, 0
 		}
