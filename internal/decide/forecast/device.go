@@ -107,7 +107,7 @@ type deviceMemory struct {
 	otherStage *stage `wire:"3101,since7"`
 	// abilities are as it last declared. A new owner must know them before it hears from the device, and even if its hub has died.
 	abilities protocol.Abilities `wire:"1050,since5"`
-	// heldUnheard says that its hub may have set it back since then. That outlasts the plan.
+	// heldUnheard says that its hub may have set it back since then, or does so whatever its mode. That outlasts the plan.
 	heldUnheard bool `wire:"1610,since6"`
 	// joined is when it came to its transformer, or zero if it cannot be the successor of a device that leaves.
 	joined protocol.Minute `wire:"670"`
@@ -213,7 +213,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 		d.quietFrom, d.quietUntil = cmp.Or(d.At, d.heard).Minute(), at.Minute()
 	}
 	d.sequence, d.heard, d.At, d.uptime = r.Sequence, now, max(at, d.At), r.Uptime
-	d.abilities, d.heldUnheard = r.Abilities, false
+	d.abilities, d.heldUnheard = r.Abilities, heldThoughDisobeying(r)
 	if d.Supplied, d.Mode, d.Adrift = d.energy.Supplied.Total, r.Mode, d.energy.Adrift(); !d.inferred() {
 		d.Drawn, d.Power = d.energy.Drawn.Total, d.energy.Power
 	}

@@ -8,6 +8,11 @@ func GivenBack(abilities protocol.Abilities, mode protocol.Mode, heard protocol.
 	return abilities.Has(protocol.GivenBack) || abilities.Has(protocol.Tethered) && uncapped
 }
 
+// heldThoughDisobeying reports whether a report's mode may hide a hold. A hub calls the mode of a device that disobeys normal, but keeps it set back.
+func heldThoughDisobeying(r *protocol.Report) bool {
+	return r.Fault == protocol.FaultDisobeys && r.Mode == protocol.ModeNormal && r.Abilities.Has(protocol.Tethered) && !r.Abilities.Has(protocol.GivenBack)
+}
+
 // watchHub notes that a hub may have set its device back since it last reported. It does so a little ahead of the plan.
 func (d *device) watchHub(now protocol.Instant, plan *protocol.Plan) {
 	if d.heldUnheard || !d.abilities.Has(protocol.Tethered) || plan == nil {

@@ -170,3 +170,44 @@ func TestADeadHubIsNamedLongAfterItsPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadHubIsNamedThoughItsDeviceDisobeyed(t *testing.T) {
+	for last, want := range map[protocol.Abilities]bool{0: true, protocol.GivenBack: false} {
+		r := hubsInACut(t)
+		h := r.held()
+		h.misreport = func(report *protocol.Report) {
+			report.Abilities |= protocol.Tethered | last
+			report.Fault, report.Mode = protocol.FaultDisobeys, protocol.ModeNormal
+		}
+		r.run(2)
+		h.mute, h.deaf = true, true
+		for _, when := range []string{"at first", "after a takeover"} {
+			if r.run(12); r.alarmed("hub_silent", "t0") != want {
+				t.Errorf("%s, after a last word of %d, the alarm should stand: %t", when, last, want)
+			}
+			r.failOver()
+		}
+	}
+}
+
+// Such a hub tells of a power cut, and its total lacks all that the device drew meanwhile.
+func TestAHubThatWasUnpluggedEarnsNothingForThatTime(t *testing.T) {
+	for _, clockless := range []int{0, 20} {
+		r := newSilentRig(t, 1, 20)
+		r.each(func(h *home) { h.misreport = tethered })
+		r.run(2)
+		order := r.callShortCut()
+		r.run(int(order.Start-r.minute(0)) + 1)
+		h := r.held()
+		plugIn := r.losePower(h)
+		r.run(int(order.End-r.minute(0)) + 20)
+		plugIn()
+		h.deaf = true
+		r.run(clockless)
+		h.deaf = false
+		r.run(60)
+		if paid := r.credit(h); paid > 0.1 {
+			t.Errorf("after %d minutes with no clock, it earns %.2f kWh of %.2f", clockless, paid, r.settledKWh())
+		}
+	}
+}

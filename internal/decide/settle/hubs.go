@@ -33,7 +33,9 @@ func (g *gap) untended(m protocol.Minute) bool {
 	return g.tether == givenBack
 }
 
-// uncounted reports whether a hub has started again, and has yet to learn the time. Until then it cannot count what it missed.
+// uncounted reports whether a hub has started again, and has yet to learn the time. Until then it cannot count what it missed,
+// or tell that it was off.
 func (e *entry) uncounted(sample *forecast.Sample) bool {
-	return e.tether == givenBack && sample.Clockless && sample.At.Sub(e.at) > shortGap
+	restarted := e.tether == givenBack || sample.Abilities.Has(protocol.Tethered) && sample.Started > e.at
+	return restarted && sample.Clockless && sample.At.Sub(e.at) > shortGap
 }
