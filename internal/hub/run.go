@@ -95,6 +95,7 @@ func newShift(dir Dir, config Config, staying []*unit, machine *Machine, log *sl
 		s.close()
 		return nil, err
 	}
+	household := new(steward.Household)
 	for _, p := range config.Devices {
 		var u *unit
 		if i := slices.IndexFunc(staying, func(u *unit) bool { return u.is(p) }); i >= 0 {
@@ -105,6 +106,7 @@ func newShift(dir Dir, config Config, staying []*unit, machine *Machine, log *sl
 		}
 		u.with(func(s *steward.Steward, _ protocol.Millis) {
 			s.SetReadyBy(p.ReadyBy)
+			s.Join(household)
 			u.Access, p.Learned = p.Access, s.Learned()
 		})
 		u.port, s.units = s.drivers[p.Driver].Open(p.Target), append(s.units, u)

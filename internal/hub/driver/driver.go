@@ -115,6 +115,16 @@ const (
 	PerhapsStopped // it only implies so, as some do of every session
 )
 
+// Departure is what a charger has told of a car's leaving since it was last read. Another may have come by now.
+type Departure uint8
+
+// The departures, from the one that says least.
+const (
+	NoDeparture     Departure = iota
+	PerhapsDeparted           // a session ended while the charger was cut off
+	Departed
+)
+
 // Port is one device. Calls come one at a time.
 type Port interface {
 	// Read returns the device's state, as it was after the last Write reached it. An error means that it is out of reach.
@@ -171,13 +181,14 @@ type Reading struct {
 	RestartsAt Maybe[protocol.CentiC]
 
 	// Taken is the Serial of the order that a charger or a battery has, or zero if it may have lost that.
-	Taken uint32
-	Car   Car
+	Taken     uint32
+	Car       Car
+	Departure Departure
 	// CatchingUp says that a charger may have yet to tell why its session ended while it was cut off.
 	CatchingUp bool
 	// Unwanted says that the hub began its last session, and that somebody is said to have ended the one before.
 	Unwanted bool
-	// Interrupted says that a reboot or a loss of power ended its last session.
+	// Interrupted says that a reboot, a loss of power or a fault ended its last session.
 	Interrupted bool
 	Entry       Entry
 	Learned     Learned

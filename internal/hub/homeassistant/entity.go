@@ -81,9 +81,9 @@ type port struct {
 	*Instance
 	target driver.Target
 	last   entity
-	// unit is that of every climate and water-heater entity, as of unitAt.
-	unit   unit
-	unitAt time.Time
+	// system is the unit in which services take temperatures, as of systemAt. The entity is shown in unit, which follows that at its next update.
+	system, unit unit
+	systemAt     time.Time
 	// setsMode and setsPreset say what it last took to resume a schedule.
 	setsMode, setsPreset bool
 }
@@ -108,36 +108,59 @@ func (p *port) sensor(ctx context.Context, id string) (driver.Maybe[float64], st
 	return driver.Maybe[float64]{Value: value, Known: err == nil}, e.text("unit_of_measurement")
 }
 
-func (p *port) learnUnit(ctx context.Context) error {
-	if time.Since(p.unitAt) < time.Minute {
-		return nil
+// apart returns how far an entity's temperatures are from those that it last showed, if they are in some unit.
+func (p *port) apart(e *entity, u unit) (degrees float64) {
+	for _, attribute := range []string{"current_temperature", "temperature", "target_temp_low", "min_temp", "max_temp"} {
+		if before, now := p.unit.celsius(p.last.number(attribute)), u.celsius(e.number(attribute)); before.Known && now.Known {
+			degrees += math.Abs(now.Value.C() - before.Value.C())
+		}
 	}
+	return degrees
+}
+
+// learnUnit finds the unit of an entity's new state, which does not name it.
+func (p *port) learnUnit(ctx context.Context, e *entity) error {
+	const jump = 5 // degrees; a change of unit moves every temperature further
+	if time.Since(p.systemAt) >= time.Minute || p.apart(e, p.unit) > jump {
+		if err := p.learnSystem(ctx); err != nil {
+			return err
+		}
+	}
+	if p.unit.degree == 0 || p.apart(e, p.system) <= p.apart(e, p.unit) {
+		p.unit = p.system
+	}
+	return nil
+}
+
+func (p *port) learnSystem(ctx context.Context) error {
 	var config struct {
 		UnitSystem struct{ Temperature string } `json:"unit_system"`
 	}
 	if err := p.call(ctx, "config", nil, &config); err != nil {
 		return err
 	}
-	if p.unit = units[config.UnitSystem.Temperature]; p.unit.degree == 0 {
+	if p.system = units[config.UnitSystem.Temperature]; p.system.degree == 0 {
 		return fmt.Errorf("%s gives temperatures in %q", p.base, config.UnitSystem.Temperature)
 	}
-	p.unitAt = time.Now()
+	p.systemAt = time.Now()
 	return nil
 }
 
 func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
-	if err = p.learnUnit(ctx); err == nil {
-		p.last, err = p.state(ctx, p.target.Address)
-	}
-	e := &p.last
+	state, err := p.state(ctx, p.target.Address)
+	e := &state
 	// A water heater's state is its mode, which is always unknown for one that has none.
 	if err == nil && (e.State == "unavailable" || e.State == "unknown" && e.domain() != "water_heater") {
 		err = fmt.Errorf("%s is %s", e.ID, e.State)
 	}
+	if err == nil {
+		err = p.learnUnit(ctx, e)
+	}
 	if err != nil {
-		p.unitAt = time.Time{}
+		p.systemAt = time.Time{}
 		return r, err
 	}
+	p.last = state
 	r.Temperature, r.Setpoint = p.unit.celsius(e.number("current_temperature")), p.unit.celsius(e.number(e.heatingTarget()))
 	r.Polled = true // nothing tells which integrations poll
 	r.Preset = driver.PresetOf(e.State, e.preset())
@@ -177,7 +200,13 @@ func (p *port) Write(ctx context.Context, order driver.Order) error {
 		data["target_temp_high"] = e.Attributes["target_temp_high"] // the service takes both or neither
 		fallthrough
 	default:
-		data[target] = p.unit.reading(order.Setpoint)
+		if err := p.learnSystem(ctx); err != nil {
+			return err
+		}
+		data[target] = p.system.reading(order.Setpoint)
+		if high := p.unit.celsius(driver.Number(data["target_temp_high"])); high.Known && p.unit != p.system {
+			data["target_temp_high"] = p.system.reading(high.Value)
+		}
 	}
 	return p.call(ctx, "services/"+e.domain()+"/"+service, data, new(json.RawMessage))
 }

@@ -117,3 +117,33 @@ func TestAScheduleIsResumedByWhatDiffers(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeOfUnitsMovesNoTemperature(t *testing.T) {
+	var mu sync.Mutex
+	var system, attributes, order string
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		if body, _ := io.ReadAll(r.Body); len(body) > 0 {
+			order = string(body)
+		}
+		_, _ = fmt.Fprintf(w, `{"unit_system":{"temperature":%q},"entity_id":"climate.a","state":"heat","attributes":{%s}}`, system, attributes)
+	}))
+	defer server.Close()
+	h, _ := homeassistant.New(homeassistant.Settings{URL: server.URL, Token: "token"})
+	port := h.Open(driver.Target{Address: "climate.a"})
+	const celsius, fahrenheit = `"temperature":20,"current_temperature":25`, `"temperature":68,"current_temperature":77`
+	// An entity may be converted at once, or only at its next update.
+	for _, step := range [][2]string{{"°C", celsius}, {"°F", fahrenheit}, {"°C", fahrenheit}, {"°C", fahrenheit}, {"°C", celsius}, {"°F", celsius}, {"°F", celsius}, {"°F", fahrenheit}} {
+		mu.Lock()
+		system, attributes = step[0], step[1]
+		mu.Unlock()
+		r, unread := port.Read(t.Context())
+		err := errors.Join(unread, port.Write(t.Context(), driver.Order{Setpoint: 1500}))
+		mu.Lock()
+		if want := map[string]string{"°C": ":15}", "°F": ":59}"}[system]; err != nil || r.Setpoint.Value != 2000 || r.Temperature.Value != 2500 || !strings.HasSuffix(order, want) {
+			t.Errorf("at %v it reads %v and %v, and orders %s: %v", step, r.Setpoint, r.Temperature, order, err)
+		}
+		mu.Unlock()
+	}
+}

@@ -48,7 +48,7 @@ func (r *request) ending(began string) ending {
 	switch card := r.Reason == "" && r.IDTag != "" && r.IDTag != idTag; {
 	case r.Reason == "EVDisconnected":
 		return unplugged
-	case slices.Contains([]string{"PowerLoss", "Reboot", "HardReset", "SoftReset"}, r.Reason):
+	case slices.Contains([]string{"PowerLoss", "Reboot", "HardReset", "SoftReset", "Other"}, r.Reason):
 		return interrupted
 	case slices.Contains([]string{"Local", "Remote", "EmergencyStop", "UnlockCommand"}, r.Reason), card && began != "" && !strings.EqualFold(r.IDTag, began):
 		return byHand
@@ -65,9 +65,11 @@ func (c *charger) answer(action string, payload []byte) (any, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.time()
+	c.endSeeking()
 	switch action {
 	case "BootNotification":
 		c.forget()
+		c.upset, c.seekingUntil = true, c.server.now().Add(findsCable)
 		return object{"status": "Accepted", "currentTime": stamp(now), "interval": heartbeatSeconds}, nil
 	case "Heartbeat":
 		return object{"currentTime": stamp(now)}, nil
@@ -82,12 +84,17 @@ func (c *charger) answer(action string, payload []byte) (any, error) {
 		_ = json.Unmarshal(payload, &r) // a charger repeats one that is refused
 		c.ending, c.unstopped = r.ending(c.last.cardOf(r.TransactionID)), false
 		c.last.stop(r.TransactionID, c.ending == byHand)
+		if c.ending == unplugged {
+			c.reading.Departure, c.gate.admitted = driver.Departed, c.gate.admitted && c.last.replaced(r.TransactionID)
+		} else if c.ending != interrupted && c.server.now().Sub(c.attachedAt) < stopGap {
+			c.reading.Departure = max(c.reading.Departure, driver.PerhapsDeparted)
+		}
 		return object{"idTagInfo": idTagInfo(r.IDTag == "" || c.gate.allows(r.IDTag))}, nil // the charger may cache this
 	case "StartTransaction":
 		var r request
 		_ = json.Unmarshal(payload, &r)
 		// Some chargers apply a default profile only to a transaction that was running when it came.
-		c.taken, c.ending, c.unstopped, c.awaited = 0, unexplained, true, false
+		c.taken, c.ending, c.unstopped, c.awaited, c.upset = 0, unexplained, true, false, false
 		c.last.start(now.Unix()%(1<<31), r.IDTag)
 		return object{"idTagInfo": idTagInfo(c.gate.begin(r.IDTag)), "transactionId": c.last.id}, nil
 	case "StatusNotification", "MeterValues":
@@ -118,23 +125,14 @@ func (c *charger) hear(r *request) {
 	if r.ConnectorID != 1 {
 		return
 	}
-	wasEmpty := c.toldStatus && c.reading.Car == driver.NoCar // the last car's StopTransaction may have come since
-	c.toldStatus, c.toldMeter = c.toldStatus || r.Status != "", c.toldMeter || len(r.MeterValue) > 0
-	if car := carIn[r.Status]; r.Status != "" && car != c.reading.Car {
-		if car == driver.NoCar || car == driver.Charging || wasEmpty {
-			c.ending, c.countedAt = unexplained, c.server.now()
+	if r.Status != "" {
+		car := carIn[r.Status]
+		if c.seeking = car == driver.NoCar && c.server.now().Before(c.seekingUntil); c.seeking && !c.empty() {
+			car = driver.Untold
 		}
-		if car == driver.NoCar {
-			c.gate.carLeft()
-		}
-		c.reading.Car, c.reading.Power = car, driver.Maybe[protocol.Watts]{}
+		c.see(car)
 	}
-	if r.Status == "Charging" || strings.HasPrefix(r.Status, "Suspended") {
-		c.awaited = false
-	}
-	if r.Status != "" && (wasEmpty || c.reading.Car == driver.NoCar) {
-		c.last.byHand, c.last.unwanted = false, false
-	}
+	c.toldMeter = c.toldMeter || len(r.MeterValue) > 0
 	for _, moment := range r.MeterValue {
 		energy := driver.Scaled[protocol.WattHours](total(moment.SampledValue, energyRegister), 1)
 		if !c.queue.present(moment.Timestamp, c.time()) {
@@ -156,10 +154,43 @@ func (c *charger) hear(r *request) {
 	}
 }
 
+func (c *charger) empty() bool { return c.toldStatus && c.reading.Car == driver.NoCar }
+
+// see takes the connector's status.
+func (c *charger) see(car driver.Car) {
+	wasEmpty := c.empty() // the last car's StopTransaction may have come since
+	if car != c.reading.Car {
+		if car == driver.NoCar || car == driver.Charging || wasEmpty {
+			c.ending, c.countedAt = unexplained, c.server.now()
+		}
+		if car == driver.NoCar {
+			c.gate.carLeft()
+		}
+		c.reading.Car, c.reading.Power = car, driver.Maybe[protocol.Watts]{}
+	}
+	if car == driver.NoCar && !wasEmpty {
+		c.reading.Departure = driver.Departed
+	}
+	inSession := car == driver.Charging || car == driver.Waiting || car == driver.Declining
+	c.toldStatus, c.awaited = true, c.awaited && !inSession
+	if c.upset = c.upset && !inSession || car == driver.Untold; wasEmpty || car == driver.NoCar {
+		c.last.byHand, c.last.unwanted, c.upset = false, false, false
+	}
+}
+
+// endSeeking believes that the connector is empty, once the charger has had time to find a cable.
+func (c *charger) endSeeking() {
+	if c.seeking && !c.server.now().Before(c.seekingUntil) {
+		c.seeking = false
+		c.see(driver.NoCar)
+	}
+}
+
 // present returns its state now. A recent sample outranks the status, which may be missing, or a fault that it charges through.
 func (c *charger) present() driver.Reading {
+	c.endSeeking()
 	r := c.reading
-	r.Unwanted, r.Interrupted = c.last.unwanted, c.ending == interrupted
+	r.Unwanted, r.Interrupted = c.last.unwanted, c.ending == interrupted || c.ending == unexplained && c.upset
 	r.Entry, r.Learned, r.RefusedCard = c.gate.entry(), c.gate.learned, c.gate.refused
 	r.Early = (!c.toldStatus || !c.toldMeter) && c.server.now().Before(c.answerBy)
 	quiet := c.server.now().Sub(c.behindAt)

@@ -27,6 +27,8 @@ const (
 	// A charger that was cut off tells its status ahead of its queue. That has ended once nothing has come
 	// of it for queueGap, or for stopGap if a session lacks its StopTransaction. Many retry only each minute.
 	queueGap, stopGap = 10 * time.Second, 90 * time.Second
+	// A charger that has booted may say that it is empty for findsCable, before it looks.
+	findsCable = 15 * time.Second
 )
 
 // charger is a driver.Port.
@@ -46,8 +48,13 @@ type charger struct {
 	abilities abilities
 	reading   driver.Reading
 	ending    ending
-	last      transaction
-	gate      gate
+	// upset says that it has booted or been out of order since it last showed a session.
+	upset bool
+	// seekingUntil is until when its last boot excuses an empty connector, and seeking says that it shows one on that excuse.
+	seekingUntil time.Time
+	seeking      bool
+	last         transaction
+	gate         gate
 	// sampledAt is when its power last came, and countedAt when its count of energy was last known to be right.
 	sampledAt, countedAt time.Time
 	// taken is the order that it has stored, and renewAt when that runs out, if it had room for only a part.
@@ -155,7 +162,11 @@ func (c *charger) Read(ctx context.Context) (driver.Reading, error) {
 	if !c.renewAt.IsZero() && !c.server.now().Before(c.renewAt) {
 		c.taken, c.renewAt = 0, time.Time{}
 	}
-	return c.present(), err
+	r := c.present()
+	if err == nil && !r.Early {
+		c.reading.Departure = driver.NoDeparture
+	}
+	return r, err
 }
 
 // prepare learns what the charger can do, and asks to be kept informed. It may refuse any of that.

@@ -1,8 +1,6 @@
 package steward
 
 import (
-	"slices"
-
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/protocol"
@@ -10,9 +8,6 @@ import (
 
 // A battery is told to supply in steps of supplyStep, so that it gets no order for every flicker of its home's load.
 const supplyStep protocol.Watts = 50
-
-// A grid meter's figure may be meterLag older than its inverter's.
-const meterLag = 10 * protocol.Second
 
 // battery keeps its own programme, within a range of power that lapses unless it is renewed.
 type battery struct {
@@ -23,26 +18,24 @@ type battery struct {
 
 	wanted, sent driver.Range
 	sentAt       protocol.Millis
-	// homeLoad is all else that its home draws, and recent the readings of the last meterLag.
-	homeLoad protocol.Watts
-	recent   []flow
+	// load is what its home draws without any battery, and homeLoad with the others.
+	load, homeLoad protocol.Watts
+	// member is guarded by the household's lock.
+	household *Household
+	member    member
 	// barred and supplyLimit are its owner's.
 	barred      bool
 	supplyLimit protocol.Watts
 }
 
-type flow struct {
-	at    protocol.Millis
-	power protocol.Watts
-}
-
 func newBattery(spec Spec, boot device.Boot, k *keeper) (equipment, *device.Follower, error) {
 	follower, err := device.NewBattery(device.BatterySpec{Rated: spec.Rated, MayExport: spec.MayExport}, boot)
 	b := &battery{spec: spec, battery: follower, courier: courier{keeper: k}}
+	b.join(new(Household))
 	return b, &b.battery.Follower, err
 }
 
-// observe moves the home's load only as far as no recent power of the battery's could explain the grid's. Otherwise each
+// observe moves the home's load only as far as no recent power of its batteries could explain the grid's. Otherwise each
 // change of supply would pass for one of load, and call for another.
 func (b *battery) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
 	b.courier.see(r)
@@ -51,12 +44,13 @@ func (b *battery) observe(timer protocol.Millis, r *driver.Reading) (power proto
 		b.barred, b.supplyLimit = false, 0 // a crash may have left a limit of ours
 	}
 	power = b.panels.power(timer, r, b.spec.Capacity)
-	b.recent = append(slices.DeleteFunc(b.recent, func(f flow) bool { return timer-f.at > meterLag }), flow{timer, power})
-	grid, least, most := r.HomeLoad+r.Power.Value, power, power
-	for _, f := range b.recent {
-		least, most = min(least, f.power), max(most, f.power)
-	}
-	b.homeLoad = min(max(b.homeLoad, grid-most), grid-least)
+	b.household.mu.Lock()
+	defer b.household.mu.Unlock()
+	b.member.read(timer, power)
+	grid, others := r.HomeLoad+r.Power.Value, b.household.beside(timer, &b.member)
+	least, most := b.member.span(b.member.recent)
+	b.load = min(max(b.load, grid-most-others.most), grid-least-others.least)
+	b.homeLoad = b.load + others.now
 	return power, false
 }
 
@@ -84,8 +78,16 @@ func (b *battery) charge(r *driver.Reading) device.Charge {
 
 // step finds the range by asking what the plan would make of the battery's two most extreme wishes.
 func (b *battery) step(timer protocol.Millis, r *driver.Reading, _ protocol.Watts) protocol.Watts {
+	b.household.mu.Lock()
+	defer b.household.mu.Unlock()
+	charge := b.charge(r)
+	others := b.household.beside(timer, &b.member)
+	if charge.HomeLoad = b.load + others.coming; others.moving {
+		// While another's power moves, a fall of the load can hide behind it. So what it gives up is not taken over yet.
+		charge.HomeLoad = min(charge.HomeLoad, max(-b.wanted.Most.Value, 0))
+	}
 	allowed := func(wish protocol.Watts) driver.Maybe[protocol.Watts] {
-		power := b.battery.Follow(timer, b.charge(r), wish)
+		power := b.battery.Follow(timer, charge, wish)
 		if power == wish || wish < 0 && power == 0 && b.battery.Now(timer) == 0 { // with no clock, its home may be on backup power
 			return driver.Maybe[protocol.Watts]{}
 		}
@@ -94,7 +96,8 @@ func (b *battery) step(timer protocol.Millis, r *driver.Reading, _ protocol.Watt
 		}
 		return driver.Just(power)
 	}
-	if b.wanted = (driver.Range{Least: allowed(-b.spec.Rated), Most: allowed(b.spec.Rated)}); !b.wanted.Most.Known {
+	b.wanted = driver.Range{Least: allowed(-b.spec.Rated), Most: allowed(b.spec.Rated)}
+	if b.member.expect(timer, b.wanted); !b.wanted.Most.Known {
 		return unlimited
 	}
 	return max(b.wanted.Most.Value, 0)

@@ -24,6 +24,8 @@ type charger struct {
 	// drewAt is when the car last drew power, restedAt when its session was suspended, and learnedAt when its end taught EndsSessions.
 	// untoldAt is when the charger ceased to say whether there is a car. Each may be zero.
 	drewAt, restedAt, learnedAt, untoldAt protocol.Millis
+	// The last time in which it may have changed cars unseen was from lostAt until foundAt.
+	lostAt, foundAt protocol.Millis
 	// unservedAt is since when a car has had no session at a charger that begins none, or zero.
 	unservedAt protocol.Millis
 	// ended says that the car was last seen with no session.
@@ -51,8 +53,8 @@ func (c *charger) observe(timer protocol.Millis, r *driver.Reading) (power proto
 	power = drawOf(r, running, r.Car == driver.Charging || r.Car == driver.Untold && c.keeper.Visit.Since != 0 && c.offer > 0)
 	c.watchCar(timer, r, power)
 	c.catchingUp = r.CatchingUp
-	if c.stalled = c.wantsSession(timer, r); !c.keeper.Visit.Paused && c.unservedAt == 0 {
-		c.startWait = 0
+	if c.stalled = c.wantsSession(timer, r); !c.keeper.Visit.Paused && c.unservedAt == 0 && !c.keeper.Visit.Declined {
+		c.startWait = 0 // but not for a full car, whose charger may end every session
 	}
 	return power, false
 }

@@ -137,6 +137,9 @@ func (h *hand) answers() bool {
 // restrains the device now, or for which the hub has changed it. The change is stored by the next call of turn,
 // after the override. A crash between the two then finds the change again, and the override stands once.
 func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrides bool) {
+	if h.converted != h.keeper.Converted {
+		h.convert(value)
+	}
 	d, before, stood := &h.keeper.Dial, h.shown, timer-cmp.Or(h.shownAt, timer)
 	if value != h.shown || h.shownAt == 0 {
 		h.shownAt = timer
@@ -174,6 +177,24 @@ func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrid
 		d.Reached, h.keeper.dirty = !d.Reached, true
 	}
 	return overrides
+}
+
+// convert takes the first value in a new unit for any setting that it could be, rounded.
+func (h *hand) convert(value int32) {
+	const halfDegree = 50
+	k := h.keeper
+	k.Converted, k.dirty = h.converted, true
+	d := &k.Dial
+	d.Given = slices.Clone(d.Given)
+	shown := &d.Own
+	if n := len(d.Given); n > 0 {
+		shown = &d.Given[n-1]
+	}
+	if before := *shown; d.Known && max(value-before, before-value) <= halfDegree {
+		if *shown = value; d.Own == before {
+			d.Own = value
+		}
+	}
 }
 
 func (h *hand) taken(timer protocol.Millis) {

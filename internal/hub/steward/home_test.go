@@ -278,3 +278,15 @@ func TestAPresetThatTheHubEndedHidesNoLaterOne(t *testing.T) {
 	h.Preset, h.Setpoint = "", given
 	h.expect("the resident's setting comes back", h.run(minute).Setpoint == 2100 && h.Setpoint.Value == 2100)
 }
+
+func TestAChangeOfUnitsIsNoOverride(t *testing.T) {
+	for _, down := range []bool{false, true} {
+		h := held(t, driver.Thermostat, driver.Reading{Temperature: celsius(2100), Setpoint: celsius(2100), Scale: halves, Polled: true}, 30*minute)
+		if h.Setpoint, h.Scale = celsius(1889), fahrenheit; down {
+			h.restart(minute)
+		}
+		h.expect("it is still held", h.run(5*minute).Mode == protocol.ModePlan)
+		h.run(200 * minute)
+		h.expect("its setting comes back", h.Setpoint.Value == 2100)
+	}
+}

@@ -36,6 +36,8 @@ type Start struct {
 // Kept is what must survive a restart, beside the memory of package device.
 type Kept struct {
 	Dial Dial `json:"dial"`
+	// Converted says that the dial was last shown in Fahrenheit.
+	Converted bool `json:"converted,omitempty"`
 	// RunsStrips says that its meter counts backup strips which no setpoint can keep off.
 	RunsStrips bool `json:"runs_strips,omitempty"`
 	// Limited says that the device may be under limits of ours.

@@ -2,7 +2,7 @@
 // turns that into orders, checks that they are obeyed, and tells the resident's doings from its own.
 //
 // It has no I/O, clock or goroutine. Its host passes each reading to Observe and carries out the order that comes back,
-// calls Step every second, and moves downlinks and reports. Values are not safe for concurrent use.
+// calls Step every second, and moves downlinks and reports. Stewards are not safe for concurrent use.
 package steward
 
 import (
@@ -225,25 +225,14 @@ func (s *Steward) Override(timer protocol.Millis) bool {
 	return overrode
 }
 
-// Receive takes a downlink. A plan that restrains a device is left unanswered while that cannot be made to follow it,
-// so the dispatcher goes on charging for every plan that it might hold.
+// Receive takes a downlink.
 func (s *Steward) Receive(timer protocol.Millis, d protocol.Downlink) {
 	if d.Plan != nil {
-		s.offered = d.Plan.RestartLoad()
-	}
-	if d.Plan != nil && d.Plan.End() != 0 && (s.disobeys || !s.InReach(timer)) && !onlyRaisesFloor(d.Plan, s.follower.Plan()) {
-		d.Plan = nil
+		if s.offered = d.Plan.RestartLoad(); !s.takes(timer, d.Plan) {
+			d.Plan = nil
+		}
 	}
 	s.news = s.follower.Receive(timer, &d) || s.news
-}
-
-// onlyRaisesFloor reports whether a plan has a tighter comfort floor than the one held, and the same caps. To answer it frees no charge.
-func onlyRaisesFloor(plan, held *protocol.Plan) bool {
-	if held == nil || plan.FloorBelow >= held.FloorBelow {
-		return false
-	}
-	_, differs := plan.Caps.FirstDifference(held.Caps, min(plan.Start(), plan.AdoptBy))
-	return !differs
 }
 
 // Report returns what to tell the dispatcher, or nil. Of a device that is out of reach nothing is known, so it falls silent.

@@ -15,6 +15,8 @@ const (
 	endsWithin, endsAtOnce = 30 * protocol.Second, 6 * protocol.Second
 	// A car that waits with no session gets one from the hub after awaitsCard, in which its charger could have begun one.
 	awaitsCard = 20 * protocol.Second
+	// A charger that was cut off has told what happened meanwhile within toldWithin.
+	toldWithin = 2 * protocol.OneMinute
 	// In shortestTrip a car can go and come back, or another take its place.
 	shortestTrip = 15 * protocol.OneMinute
 	// A car that came while nobody watched is taken to have come at once, but no more than longestUnseenStay ago.
@@ -41,6 +43,8 @@ type Visit struct {
 	Rested bool `json:"rested,omitempty"`
 	// Admitted says that it has had a session, or a card that was accepted.
 	Admitted bool `json:"admitted,omitempty"`
+	// Interrupted says that trouble at its charger ended its session, and that it has had none since.
+	Interrupted bool `json:"interrupted,omitempty"`
 }
 
 // stint is a time in which a car has charged under one offer.
@@ -57,15 +61,24 @@ func (c *charger) watchCar(timer protocol.Millis, r *driver.Reading, power proto
 	if c.untoldAt = 0; r.Car == driver.Untold {
 		c.untoldAt = timer - unseen
 	}
+	if unseen > 0 {
+		c.lostAt, c.foundAt = timer-unseen, timer
+	}
+	if r.Departure == driver.Departed {
+		if *v = (Visit{}); c.foundAt != 0 && timer-c.foundAt < toldWithin {
+			unseen = timer - c.lostAt
+		}
+	}
 	if v.Since == 0 && r.Car != driver.NoCar && r.Car != driver.Untold {
 		*v = Visit{Since: max(k.now(timer-min(unseen, longestUnseenStay)), 1), Undated: !k.Dated}
 		if k.Seen == 0 {
 			v.Since = max(k.now(timer), 1) // the charger was not seen empty
 		}
 	}
-	c.watchSession(timer, r.Car)
+	anotherCar := r.Car == driver.Parked && unseen > shortestTrip
+	c.watchSession(timer, r.Car, anotherCar)
 	c.checkGuess(r)
-	c.watchEntry(r)
+	c.watchEntry(r, anotherCar && r.Entry == driver.AwaitsHub)
 	switch {
 	case r.Car == driver.NoCar, v.Since == 0:
 		*v = Visit{}
@@ -82,10 +95,12 @@ func (c *charger) watchCar(timer protocol.Millis, r *driver.Reading, power proto
 	}
 	if unseen > shortestTrip {
 		v.Given, v.Declined = 0, false
+	} else if unseen > 0 && sessionless(r.Car) || r.Departure == driver.PerhapsDeparted {
+		v.Given = 0 // its session ended unseen, so this may be another car
 	}
 	c.learnEnding(timer, r.Car)
 	c.measureCar(timer, r)
-	if k.dirty || v.Admitted != before.Admitted || v.Rested != before.Rested || v.Stopped != before.Stopped || v.Since != before.Since || v.Paused != before.Paused || v.Declined != before.Declined || before.Most == 0 && v.Most != 0 {
+	if k.dirty || v.Admitted != before.Admitted || v.Interrupted != before.Interrupted || v.Rested != before.Rested || v.Stopped != before.Stopped || v.Since != before.Since || v.Paused != before.Paused || v.Declined != before.Declined || before.Most == 0 && v.Most != 0 {
 		k.save()
 	}
 }
@@ -95,12 +110,11 @@ func sessionless(car driver.Car) bool {
 }
 
 // watchSession notes whether the resident has ended the session. The charger says so only once.
-func (c *charger) watchSession(timer protocol.Millis, car driver.Car) {
+func (c *charger) watchSession(timer protocol.Millis, car driver.Car, anotherCar bool) {
 	switch v := &c.keeper.Visit; {
 	case sessionless(car):
 		c.ended = true
 		paused := v.Paused || c.offer == 0
-		anotherCar := car == driver.Parked && c.keeper.unwatched > shortestTrip
 		v.Stopped = v.Stopped && !anotherCar || car == driver.Stopped && (v.Rested || !paused) || car == driver.PerhapsStopped && !paused
 	case car == driver.Waiting, car == driver.Declining:
 		if c.restedAt == 0 || c.ended {
@@ -113,11 +127,13 @@ func (c *charger) watchSession(timer protocol.Millis, car driver.Car) {
 }
 
 // watchEntry notes whether the car has been let in, and stores what the driver has learned.
-func (c *charger) watchEntry(r *driver.Reading) {
+func (c *charger) watchEntry(r *driver.Reading, anotherCar bool) {
 	k := c.keeper
 	hasHadSession := r.Car != driver.NoCar && r.Car != driver.Parked && r.Car != driver.Untold
-	anotherCar := k.unwatched > shortestTrip && r.Car == driver.Parked && r.Entry == driver.AwaitsHub
 	k.Visit.Admitted = r.Entry != driver.TurnedAway && (k.Visit.Admitted && !anotherCar || hasHadSession || r.Entry == driver.Admitted)
+	if r.Car != driver.Untold {
+		k.Visit.Interrupted = sessionless(r.Car) && (k.Visit.Interrupted || r.Interrupted)
+	}
 	if r.Learned != k.Learned {
 		k.Learned, k.dirty = r.Learned, true
 	}
@@ -126,7 +142,7 @@ func (c *charger) watchEntry(r *driver.Reading) {
 // wantsSession reports whether the car will not charge unless the hub begins a session.
 func (c *charger) wantsSession(timer protocol.Millis, r *driver.Reading) bool {
 	v := &c.keeper.Visit
-	unserved := r.Entry == driver.AwaitsHub && sessionless(r.Car) && !v.Stopped && (!v.Admitted || r.Interrupted)
+	unserved := r.Entry == driver.AwaitsHub && sessionless(r.Car) && !v.Stopped && (!v.Admitted || v.Interrupted)
 	if !unserved {
 		c.unservedAt = 0
 	} else if c.unservedAt == 0 {

@@ -178,3 +178,48 @@ func TestACarIsDueAtItsOwnTimeAroundAChangeOfClocks(t *testing.T) {
 		}
 	}
 }
+
+func TestACarThatTakesAnothersPlaceUnseenHasItsOwnStay(t *testing.T) {
+	charged := func() *home {
+		h := free(t, driver.AwaitsHub)
+		h.Car, h.Power = driver.Charging, driver.Just[protocol.Watts](7200)
+		h.run(protocol.Hour)
+		h.now = h.now.Add(5 * minute)
+		return h
+	}
+	h := charged()
+	lost := h.now.Add(-5 * minute)
+	h.idle(driver.Parked, 10*protocol.Second)
+	h.expect("one with no session may have had nothing", h.keeper.Visit.Given == 0)
+	h.Departure = driver.Departed
+	h.run(beat)
+	h.Departure = driver.NoDeparture
+	h.expect("it may have come at once", h.keeper.Visit.Since == lost)
+	h.expect("and gets a session", h.idle(driver.Parked, minute))
+
+	for departure, kept := range map[driver.Departure]bool{driver.NoDeparture: true, driver.PerhapsDeparted: false, driver.Departed: false} {
+		h := charged()
+		h.Departure = departure
+		h.run(beat)
+		h.expect("only a session that went on keeps its energy", h.keeper.Visit.Given > 7000 == kept)
+	}
+}
+
+func TestAnInterruptedSessionIsBegunAgainAfterARestart(t *testing.T) {
+	h := free(t, driver.AwaitsHub)
+	h.idle(driver.Declining, minute)
+	h.Interrupted = true
+	h.idle(driver.Parked, beat)
+	h.Interrupted = false
+	h.restart(0)
+	h.expect("a session is begun", h.idle(driver.Parked, minute))
+}
+
+func TestAStopDoesNotOutlastALongTimeInWhichTheChargerCouldNotTell(t *testing.T) {
+	h := free(t, driver.AwaitsHub)
+	h.idle(driver.Declining, minute)
+	h.idle(driver.Stopped, minute)
+	h.restart(protocol.Hour)
+	h.idle(driver.Untold, 10*protocol.Second)
+	h.expect("what may be another car gets a session", h.idle(driver.Parked, minute))
+}
