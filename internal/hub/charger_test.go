@@ -144,7 +144,7 @@ func TestAChargerWithAPasswordOfItsOwnMustUseWSSToo(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "password")
 	must(0, os.WriteFile(file, []byte("sixteen-letters!"), 0o600))
 	g := pairCharger(t, "--charger-password-file", file)
-	if !must(hub.Dir(g.folder).Load()).Devices[0].Access.SecureOnly {
+	if !must(hub.Dir(g.folder).Load()).Devices[0].SecureOnly {
 		t.Error("it may connect without TLS")
 	}
 }
