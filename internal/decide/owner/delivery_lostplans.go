@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
@@ -92,7 +93,7 @@ func (o *Owner) liftStranded(index int32) {
 	marks := o.marksOf(index)
 	for _, silent := range [...]bool{false, true} {
 		for _, m := range marks {
-			if !pressing(m) || o.silent(m.Slot) != silent || !silent && !o.elapsed(m.since, medicalPatience) || o.state.Lifting(m.Slot, now) || !o.state.Stranded(m.Slot, now) {
+			if !pressing(m) || o.silent(m.Slot) != silent || !silent && !o.elapsed(m.since, medicalPatience) || o.state.Lifting(m.Slot, now) || !o.stranded(m.Slot, now) {
 				continue
 			}
 			lost := !silent && o.state.Devices[m.Slot].UnsureUntil == 0 && o.elapsed(m.since, protocol.OneMinute)
@@ -104,6 +105,11 @@ func (o *Owner) liftStranded(index int32) {
 		}
 	}
 	t.crampedIn = now
+}
+
+// stranded reports whether a Fence would free a device. Below level 8 it carries no removals.
+func (o *Owner) stranded(slot grid.Slot, now protocol.Minute) bool {
+	return o.state.Stranded(slot, now) || o.state.Level.Has(wire.Format8) && o.state.HeldBesideOverride(slot, now)
 }
 
 // hasRoomToLift reports whether a transformer can bear a stranded device that must wait for that.
@@ -118,6 +124,9 @@ func (o *Owner) hasRoomToLift(index int32, slot grid.Slot, now protocol.Minute) 
 func (o *Owner) lift(slot grid.Slot, c *contact) {
 	o.transformers[o.state.Devices[slot].Transformer].liftedAt = o.now
 	c.issuedAt, o.mail.fence.Slots = o.now, append(o.mail.fence.Slots, slot)
+	if removal, found := o.state.RemovalOf(o.state.Account(slot), o.commandTime().Minute()); found {
+		o.mail.fence.Removals = append(o.mail.fence.Removals, removal)
+	}
 }
 
 // mayLift reports whether a device's plan must go, and it is its turn. An excluded home cannot wait for

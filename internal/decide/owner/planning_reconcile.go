@@ -326,7 +326,11 @@ func (o *Owner) withSilence(change shard.Change) shard.Change {
 				release.Forecast = o.plainForecast(t)
 			}
 			for _, a := range t.Ledger.Accounts {
-				if !a.Departed && o.unavailable(a.Slot) {
+				removal, timed := o.state.RemovalOf(&a, o.commandTime().Minute())
+				if timed {
+					release.Removals = append(release.Removals, removal)
+				}
+				if timed || !a.Departed && o.unavailable(a.Slot) {
 					release.Silent = append(release.Silent, o.state.Devices[a.Slot].ID)
 				}
 			}

@@ -3,6 +3,7 @@ package owner_test
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -10,8 +11,9 @@ import (
 
 // newHeldStreet has ten homes a quarter of an hour into timed holds. Those of the first few last four hours.
 // The rest end together with the cut, which leaves the transformer at risk then.
-func newHeldStreet(t *testing.T, long int) *rig {
-	r := newRig(t, 1, 10)
+func newHeldStreet(t *testing.T, long int, edits ...func(*grid.Fleet)) *rig {
+	r := newSilentRig(t, 1, 10, edits...)
+	r.run(2)
 	order := r.order(1)
 	order.End += 60
 	r.reserve(order)
@@ -95,6 +97,55 @@ func TestOptOutsEndTimedHoldsOnlyAsThereIsRoomToCatchUp(t *testing.T) {
 	if r.each(func(h *home) { load += h.power }); load == 0 || load > 24_000 {
 		t.Errorf("they draw %d W, and %d have holds", load, r.withHolds(r.homes...))
 	}
+}
+
+// peakOver returns the most that the homes draw together in the next minutes.
+func (r *rig) peakOver(minutes int) (peak protocol.Watts) {
+	for range minutes {
+		var load protocol.Watts
+		r.run(1)
+		r.each(func(h *home) { load += h.power })
+		peak = max(peak, load)
+	}
+	return peak
+}
+
+func TestOptOutsFromLongTimedHoldsWaitUntilEarlierOnesHaveCaughtUp(t *testing.T) {
+	r := newHeldStreet(t, 10)
+	r.run(60)
+	r.optOut(r.homes...)
+	if peak := r.peakOver(110); peak > 24_000 || r.withHolds(r.homes...) > 7 {
+		t.Errorf("they drew up to %d W, and %d have holds", peak, r.withHolds(r.homes...))
+	}
+	r.checkReplicas()
+}
+
+func TestAReleaseCannotTakeTheRoomOfTimedRestarts(t *testing.T) {
+	r := newHeldStreet(t, 6)
+	r.run(int(r.state.Event(1).End + 10 - r.minute(0)))
+	var refused []*home
+	for _, h := range r.homes[:6] {
+		if r.replies[r.send(owner.Request{Change: &shard.FreeHome{Home: h.id}})].Err != nil {
+			refused = append(refused, h)
+		}
+	}
+	if peak := r.peakOver(30); peak > 24_000 || len(refused) == 0 {
+		t.Fatalf("they drew up to %d W, and %d releases were refused", peak, len(refused))
+	}
+	r.change(&shard.FreeHome{Home: refused[0].id, Force: true})
+	if r.run(1); r.withHolds(refused[0]) > 0 {
+		t.Error("a forced release left its hold")
+	}
+	r.checkReplicas()
+}
+
+func TestAnOverrideFreesTheHomesOtherTimedThermostatThoughLaterRestartsAreAtRisk(t *testing.T) {
+	r := newHeldStreet(t, 2, func(fleet *grid.Fleet) { fleet.Devices[1].Home = fleet.Devices[0].Home })
+	since := r.minute(0)
+	r.homes[0].heater.Override(r.timer(), 0)
+	r.run(10)
+	r.expectRemoved(r.homes[1], since)
+	r.checkReplicas()
 }
 
 func TestABridgeThatIsBehindOrAsksTheTimeIsToldWhatWasAcknowledged(t *testing.T) {

@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"slices"
-
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner/holds"
 	"northmere.example/rebound/internal/decide/planner/measure"
@@ -37,7 +35,7 @@ func (d *Device) timed() bool {
 // Beside any other, the thermostat is a unit which is never held.
 func (r *round) addTimed(s *site, outlook *forecast.Transformer, home *Home, d *Device, describe func(resource.Reading) resource.Store) func(resource.Reading) resource.Store {
 	account := &s.view.Ledger.Accounts[d.Account]
-	hasHold := slices.ContainsFunc(account.Plans, func(p *protocol.Plan) bool { return p.Hold.Any() })
+	hasHold := account.MayHaveHold()
 	if !d.timed() && !hasHold {
 		return describe
 	}

@@ -81,9 +81,19 @@ func (r *Reconciler) MayRemove(street Street, slot grid.Slot) bool {
 	if i < 0 || r.replaceable(i) == nil || len(r.ledger.Accounts[i].Unanswered()) > 0 {
 		return false
 	}
-	a, normal := &r.ledger.Accounts[i], r.draft.Normal(i)
-	load, length := a.RestartAfter(a.Newest().Hold.Offset, normal)
-	return slices.Min(r.draft.Spare[:shard.RemovalWindow+max(length, ledger.RunningOn)]) >= max(load, a.Newest().RestartLoad())-normal
+	a := &r.ledger.Accounts[i]
+	load, _ := a.RestartAfter(a.Newest().Hold.Offset, r.draft.Normal(i))
+	return r.draft.BearsRemoval(i, max(load, a.Newest().RestartLoad()), a.HoldDebt(r.Now, r.Now), shard.RemovalWindow)
+}
+
+// chargeDismissed counts the catching up of thermostats whose residents have ended their holds, since those keep their plans.
+func (r *Reconciler) chargeDismissed() {
+	for i := range r.ledger.Accounts {
+		if a := &r.ledger.Accounts[i]; r.State.Devices[a.Slot].OverriddenUntil > r.Now {
+			removal, _ := r.State.RemovalOf(a, r.Now)
+			a.Owe(removal.Owed, r.Now)
+		}
+	}
 }
 
 func (r *Reconciler) tryHold(account int, plan *protocol.Plan) bool {

@@ -144,6 +144,7 @@ func (r *Reconciler) repeatPlans() {
 
 func (r *Reconciler) open() {
 	r.State.Withdrawable(&r.ledger, r.Transformer, &r.Forecast, r.Now)
+	r.chargeDismissed()
 	// A neighbour that gives up turns may have to end later.
 	r.draft.Open(&r.ledger, r.ledger.Headroom, nil, r.Now, max(r.ledger.End(), r.Now)+2*ledger.LongestCatchUp)
 	r.draft.SpendsReserve = true

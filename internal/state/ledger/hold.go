@@ -37,6 +37,11 @@ func (a *Account) FinishHold(p *protocol.Plan, now protocol.Minute) {
 	p.Restart, p.AdoptBy = min(FirstTurn(p, p.CutEnd), p.End()), min(a.AdoptBy(p, now), max(p.End(), now+2*protocol.WriteTime))
 }
 
+// MayHaveHold reports whether any plan that the device may hold is a timed hold.
+func (a *Account) MayHaveHold() bool {
+	return slices.ContainsFunc(a.Plans, func(p *protocol.Plan) bool { return p.Hold.Any() })
+}
+
 // DeepestHold returns the offset that lets the device's room fall to a comfort floor and no further.
 func (a *Account) DeepestHold(floorBelow protocol.CentiC) protocol.CentiC {
 	if a.Nameplate.Strips > 0 {

@@ -78,11 +78,20 @@ func (s *State) NeedsHeat(slot grid.Slot, now protocol.Minute) bool {
 	return s.Medical(slot) || s.anyPlan(slot, func(plan *protocol.Plan) bool { return s.passesFloor(slot, plan, now) })
 }
 
+// longHold is what must be left of a timed hold for it to be worth removing, and not left to end as it was booked.
+const longHold protocol.Minute = 30
+
 // HeldThoughExempt reports whether a timed hold may last for a long time yet in a home that an operator has taken out.
 func (s *State) HeldThoughExempt(slot grid.Slot, now protocol.Minute) bool {
-	const long protocol.Minute = 30
 	return s.anyPlan(slot, func(plan *protocol.Plan) bool {
-		return plan.Hold.Until > now+long && s.Exempt(slot, plan.Events, max(now, plan.Start()), plan.End())
+		return plan.Hold.Until > now+longHold && s.Exempt(slot, plan.Events, max(now, plan.Start()), plan.End())
+	})
+}
+
+// HeldBesideOverride is HeldThoughExempt for a home whose resident has overridden another of its devices.
+func (s *State) HeldBesideOverride(slot grid.Slot, now protocol.Minute) bool {
+	return s.anyPlan(slot, func(plan *protocol.Plan) bool {
+		return plan.Hold.Until > now+longHold && s.OverriddenBeside(slot, max(now, plan.Start()))
 	})
 }
 

@@ -27,6 +27,8 @@ type Fence struct {
 	Slots []grid.Slot `wire:"1"`
 	// Ahead has those that have seen a later generation than the shard's. They would ignore its versions, so theirs go on from there.
 	Ahead []Seen `wire:"160"`
+	// Removals has one for each of Slots that may have a timed hold. Such a one is also freed if it is HeldBesideOverride.
+	Removals []Removal `wire:"890,since8"`
 }
 
 // Seen is the highest version that a device has named.
@@ -43,14 +45,15 @@ func (f *Fence) apply(a *applier) error {
 	}
 	for _, slot := range f.Slots {
 		account := a.Account(slot)
-		if account == nil || a.Devices[slot].UnsureUntil == 0 && !a.Stranded(slot, a.now) {
+		beside := account != nil && findRemoval(f.Removals, slot) >= 0 && a.HeldBesideOverride(slot, a.now)
+		if account == nil || a.Devices[slot].UnsureUntil == 0 && !beside && !a.Stranded(slot, a.now) {
 			continue
 		}
 		if account.Abort(); a.Devices[slot].UnsureUntil != 0 {
 			a.noteLost(slot, nil)
 		}
 		adoptBy := max(a.now+fenceWindow, a.Devices[slot].ReleasedUntil)
-		if a.HeldThoughExempt(slot, a.now) {
+		if beside || a.HeldThoughExempt(slot, a.now) {
 			adoptBy = max(adoptBy, a.now+RemovalWindow)
 		}
 		if t := a.Transformers[a.Devices[slot].Transformer]; a.NeedsHeat(slot, a.now) {
@@ -63,6 +66,7 @@ func (f *Fence) apply(a *applier) error {
 			events = newest.Events
 		}
 		a.lift(slot, events, adoptBy)
+		chargeRemoval(f.Removals, account, a.now)
 	}
 	return nil
 }

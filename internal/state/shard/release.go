@@ -25,7 +25,7 @@ type FreeHome struct {
 	Action record.Action `wire:"2"`
 	// Force lifts the plans even if the neighbours cannot make room.
 	Force bool `wire:"3"`
-	// Silent names the devices on its transformer whose turns cannot be taken back. The shard's owner fills it in.
+	// Silent names the devices on its transformer whose turns cannot be taken back, as a timed restart cannot. The shard's owner fills it in.
 	Silent []string `wire:"4"`
 	// Lost names those that are in touch and under a plan that a restore lost, and LostTurns is the most that such devices
 	// have lately drawn there together. Only owners of format 6 and earlier filled them in.
@@ -33,6 +33,8 @@ type FreeHome struct {
 	LostTurns protocol.Watts `wire:"142"`
 	// Forecast, if it has one, is the present one, which the owner fills in too. The ledger may have none, or one from before a freeze.
 	Forecast ledger.Booking `wire:"140"`
+	// Removals has one for each thermostat on its transformer that may have a timed hold.
+	Removals []Removal `wire:"890,since8"`
 }
 
 func (f *FreeHome) apply(a *applier) error {
@@ -79,6 +81,7 @@ func (f *FreeHome) apply(a *applier) error {
 		a.override(slot, counted, until)
 		a.record(&a.Devices[slot], record.Entry{Kind: record.Overridden, Events: counted, Action: &action, At: a.result.Command.ByClocks})
 		a.lift(slot, events[max(0, len(events)-protocol.MaxEvents):], until)
+		chargeRemoval(f.Removals, a.Account(slot), a.now)
 	}
 	return nil
 }
@@ -175,6 +178,7 @@ func (f *FreeHome) trial(a *applier, t *Transformer, slots []grid.Slot) *ledger.
 		case account.Departed:
 		case slices.Contains(slots, account.Slot), a.Devices[account.Slot].OverriddenUntil > a.now && !a.lifted(account.Slot):
 			a.addLift(account, new(protocol.Plan))
+			chargeRemoval(f.Removals, account, a.now)
 		}
 	}
 	return trial

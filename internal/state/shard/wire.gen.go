@@ -70,6 +70,7 @@ func WireMessages() []wire.Message {
 		new(Rejection),
 		new(Relearned),
 		new(Remind),
+		new(Removal),
 		new(Reports),
 		new(Resources),
 		new(Restore),
@@ -1696,6 +1697,16 @@ func (m *Fence) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(8) {
+		if len(m.Removals) > 0 {
+			for i := range m.Removals {
+				at := w.Begin(890)
+				m.Removals[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1712,6 +1723,11 @@ func (m *Fence) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 890:
+			next := wire.Next(r, &m.Removals)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1722,6 +1738,7 @@ func (m *Fence) ReadWire(r *wire.Reader) {
 func (m *Fence) ClearWire() {
 	wire.Zero(&m.Slots)
 	wire.Zero(&m.Ahead)
+	wire.Zero(&m.Removals)
 }
 
 // WriteWire is for package wire.
@@ -2043,6 +2060,16 @@ func (m *FreeHome) WriteWire(w *wire.Writer) {
 	if m.LostTurns != 0 {
 		w.Int(142, int64(m.LostTurns))
 	}
+	if w.Has(8) {
+		if len(m.Removals) > 0 {
+			for i := range m.Removals {
+				at := w.Begin(890)
+				m.Removals[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2069,6 +2096,11 @@ func (m *FreeHome) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, next)
 		case 142:
 			wire.ReadInt(r, &m.LostTurns)
+		case 890:
+			next := wire.Next(r, &m.Removals)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2084,6 +2116,7 @@ func (m *FreeHome) ClearWire() {
 	m.Forecast.ClearWire()
 	wire.Zero(&m.Lost)
 	wire.Zero(&m.LostTurns)
+	wire.Zero(&m.Removals)
 }
 
 // WriteWire is for package wire.
@@ -4145,6 +4178,36 @@ func (m *Remind) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Remind) ClearWire() {
 	wire.Zero(&m.Plans)
+}
+
+// WriteWire is for package wire.
+func (m *Removal) WriteWire(w *wire.Writer) {
+	if m.Slot != 0 {
+		w.Uint(1, uint64(m.Slot))
+	}
+	if m.Owed != 0 {
+		w.Int(2, int64(m.Owed))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Removal) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Slot)
+		case 2:
+			wire.ReadInt(r, &m.Owed)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Removal) ClearWire() {
+	wire.Zero(&m.Slot)
+	wire.Zero(&m.Owed)
 }
 
 // WriteWire is for package wire.
