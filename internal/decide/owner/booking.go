@@ -165,6 +165,8 @@ func (s *section) mayIssue(account *ledger.Account, plan *protocol.Plan, withdra
 	switch {
 	case account.Admits(plan, now) != nil:
 		return false // an invalid plan must not even reach the log, where no replica could decode it
+	case plan.Hold.Any() && !o.takesHolds(account):
+		return false
 	case withdrawal:
 		return account.Pending() < 2*maxPending
 	case plan.End() > max(cutEnd+protocol.Horizon, account.End()):

@@ -47,32 +47,6 @@ func TestTwelveOverridesInAFreezeStillOverloadATightStreet(t *testing.T) {
 	}
 }
 
-// See journal/bugs/unheard_timed_thermostat_is_booked_caps.md.
-func TestATimedThermostatThatANewOwnerHasNotHeardIsStillBookedCaps(t *testing.T) {
-	for _, newOwner := range []bool{false, true} {
-		r := newSilentRig(t, 1, 10)
-		timed := r.homes[0]
-		timed.misreport = func(report *protocol.Report) { report.Abilities = protocol.Timed }
-		timed.mute = true
-		r.run(17)
-		timed.mute = false // the models have just been saved without it
-		r.run(2)
-		if timed.mute = true; newOwner {
-			r.failOver()
-		}
-		r.each(r.report)
-		r.call(1)
-		r.run(1)
-		plan := r.state.Account(r.slot(timed)).Newest()
-		switch capped := plan != nil && len(plan.Caps) > 0 && !plan.Hold.Any(); {
-		case capped && !newOwner:
-			t.Errorf("an owner that has heard it booked %+v", plan)
-		case !capped && newOwner:
-			t.Error("it is booked no caps,", mended)
-		}
-	}
-}
-
 // See journal/bugs/inverters_stay_cool_and_held.md.
 func TestInvertersOnALevelLoadAreStillCoolAndHeldNineHoursAfterACut(t *testing.T) {
 	short.Skip(t)

@@ -92,12 +92,25 @@ func (s *section) read(supposed *shard.Event, position int, into *planner.Transf
 func (o *Owner) readDevice(supposed *shard.Event, slot grid.Slot, barred bool) planner.Device {
 	d, latest := &o.state.Devices[slot], o.models.Latest(slot)
 	return planner.Device{
-		Nameplate: &d.Device, Account: int(d.Account), Permit: o.state.PermitIf(supposed, slot, o.now.Minute()), Fixed: barred || o.fixed(slot), Silent: o.unavailable(slot), Unanswering: o.unanswering(slot), OverriddenUntil: d.OverriddenUntil,
+		Nameplate: &d.Device, Account: int(d.Account), Permit: o.state.PermitIf(supposed, slot, o.now.Minute()), Fixed: barred || o.fixed(slot), Silent: o.unavailable(slot) || o.mayBeTimed(slot), Unanswering: o.unanswering(slot), OverriddenUntil: d.OverriddenUntil,
 		Heard: latest.Heard, Mode: latest.Mode, Power: latest.Power, Abilities: latest.Abilities,
-		Declared: latest.At != 0 || latest.Heard != 0,
+		Declared: declared(&latest),
 		Disobeys: o.contacts[slot].fault == protocol.FaultDisobeys, Leeway: o.contacts[slot].leeway,
 		Indoor: latest.Indoor, Setpoint: latest.Setpoint, Stored: latest.Stored, Reserve: latest.Reserve,
 	}
+}
+
+func declared(latest *forecast.Latest) bool { return latest.At != 0 || latest.Heard != 0 }
+
+// mayBeTimed reports whether nothing shows yet if a heater follows caps or timed holds. A plan of the wrong sort would give nothing.
+func (o *Owner) mayBeTimed(slot grid.Slot) bool {
+	latest := o.models.Latest(slot)
+	return o.state.Devices[slot].Kind.Warms() && !declared(&latest) && o.state.Account(slot).Acknowledged() == nil
+}
+
+// takesHolds reports whether a device may be sent a timed hold. Any other would follow its caps, and owe more than the ledger charges for a hold.
+func (o *Owner) takesHolds(account *ledger.Account) bool {
+	return o.models.Latest(account.Slot).Abilities.Has(protocol.Timed) || account.MayHaveHold()
 }
 
 // burden returns the minutes of the recent cuts in which a home's heating took part.

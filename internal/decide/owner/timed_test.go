@@ -122,14 +122,16 @@ func TestOptOutsFromLongTimedHoldsWaitUntilEarlierOnesHaveCaughtUp(t *testing.T)
 
 func TestAReleaseCannotTakeTheRoomOfTimedRestarts(t *testing.T) {
 	r := newHeldStreet(t, 6)
-	r.run(int(r.state.Event(1).End + 10 - r.minute(0)))
+	const limit, other = 42_000, 15_000 // with no meter, that much other load is guessed
+	r.setLimit(limit)
+	r.run(int(r.state.Event(1).End - 5 - r.minute(0)))
 	var refused []*home
 	for _, h := range r.homes[:6] {
 		if r.replies[r.send(owner.Request{Change: &shard.FreeHome{Home: h.id}})].Err != nil {
 			refused = append(refused, h)
 		}
 	}
-	if peak := r.peakOver(30); peak > 24_000 || len(refused) == 0 {
+	if peak := r.peakOver(45); peak > limit-other || len(refused) == 0 || len(refused) == 6 {
 		t.Fatalf("they drew up to %d W, and %d releases were refused", peak, len(refused))
 	}
 	r.change(&shard.FreeHome{Home: refused[0].id, Force: true})
@@ -156,6 +158,40 @@ func TestABridgeThatIsBehindOrAsksTheTimeIsToldWhatWasAcknowledged(t *testing.T)
 		r.owner.Report(r.now, r.slot(h), &report)
 		if sent := r.owner.Take().Downlinks; len(sent) != 1 || sent[0].Acknowledged != want {
 			t.Errorf("%+v was answered with %+v", report, sent)
+		}
+	}
+}
+
+func TestATimedThermostatThatANewOwnerHasNotHeardIsBookedNoCaps(t *testing.T) {
+	for _, newOwner := range []bool{false, true} {
+		r := newSilentRig(t, 1, 10)
+		timed := r.homes[0]
+		timed.misreport = func(report *protocol.Report) { report.Abilities = protocol.Timed }
+		timed.mute = true
+		r.run(17)
+		timed.mute = false // the models have just been saved without it
+		r.run(2)
+		if timed.mute = true; newOwner {
+			r.failOver()
+		}
+		r.each(r.report)
+		r.call(1)
+		r.run(1)
+		if plan := r.state.Account(r.slot(timed)).Newest(); plan != nil && len(plan.Caps) > 0 && !plan.Hold.Any() || r.armed() == 0 {
+			t.Errorf("it was booked %+v, and %d others are armed; a new owner: %v", plan, r.armed(), newOwner)
+		}
+	}
+}
+
+func TestATimedHoldIsIssuedOnlyToAThermostatThatTakesThem(t *testing.T) {
+	for _, abilities := range []protocol.Abilities{0, protocol.AllAbilities, protocol.Timed} {
+		r := newSilentRig(t, 1, 1)
+		r.homes[0].misreport = func(report *protocol.Report) { report.Abilities = abilities }
+		r.run(2)
+		hold := protocol.Hold{From: r.minute(20), Until: r.minute(80), Offset: 190}
+		plan := &protocol.Plan{Version: 1, CutEnd: r.minute(70), FloorBelow: 250, Hold: hold, Caps: hold.Caps(pump, hold.Until+40)}
+		if r.state.Account(0).FinishHold(plan, r.minute(0)); r.owner.MayIssue(plan) != (abilities == protocol.Timed) {
+			t.Errorf("it is decided wrongly for abilities %v", abilities)
 		}
 	}
 }

@@ -147,6 +147,7 @@ func (h *holdings) openRound(r *round, order *Order, books bool) *heldRound {
 		site.Draft.Open(h.withoutTakenBack(s.view.Ledger), s.Headroom, s.normal(), x.Now, x.Now+ledger.Reach)
 		site.Room = x.siteRoom(s, site.Draft, max(own/max(own+others, 1e-3), 0.5))
 		site.Spare = x.siteSpare(s, site.Effect)
+		site.Slack = func(m protocol.Minute) float32 { return measure.KW(x.restartSlack(s, m)) }
 		for j := range s.timed {
 			site.Thermostats = append(site.Thermostats, h.describe(x, s, &s.timed[j], site.Draft, order, books))
 		}
@@ -240,6 +241,7 @@ func (h *holdings) describe(x *heldRound, s *site, m *timedMember, draft *ledger
 	}
 	reachable := d.reachable(account, now)
 	t.Movable = reachable && account.Pending() == 0 && books
+	t.Answering = reachable && account.Pending() > 0
 	var cut commitment.Span
 	if order != nil {
 		cut = order.cut()
@@ -255,6 +257,7 @@ func (h *holdings) describe(x *heldRound, s *site, m *timedMember, draft *ledger
 	}
 	if order == nil {
 		t.Hurried, t.Misplaced = len(d.Permit.GivenUp) > 0, misplaced(m.plan, &d.Permit, near)
+		t.Excluded = d.Permit.Exempts(now, m.plan.End()) || d.Permit.Overridden.Has(now)
 		t.Outdated = d.Outdated || own.cutEnd > now && (own.cutEnd != m.plan.CutEnd || !slices.Equal(own.events, m.plan.Events)) || m.plan.CutEnd > max(own.cutEnd, now)
 		return t
 	}
@@ -325,6 +328,7 @@ func (h *holdings) move(p Problem, books bool) {
 	defer r.close()
 	x := h.openRound(r, nil, true)
 	x.Room = x.feederRoom(false)
+	x.PutOff()
 	x.Move()
 	h.keep(x, books)
 }

@@ -198,9 +198,15 @@ func (r *round) yieldToRestarts(s *site, b *ledger.Booking) {
 				short = max(short, restarts[k]-all.Granted[k]-all.Room[k])
 			}
 		}
-		block := r.Outlook.Block(from)
-		room.Reserve[i] -= max(0, min(short, s.outlook.Error[block], room.Reserve[i]-s.outlook.Allowance[block]))
+		room.Reserve[i] -= min(short, r.restartSlack(s, from))
 	}
+}
+
+// restartSlack returns the most of a site's reserve that is yielded in minute m.
+func (r *round) restartSlack(s *site, m protocol.Minute) protocol.Watts {
+	_, reserve, _ := s.Headroom.Parts(min(m, s.Headroom.Until()-1))
+	block := r.Outlook.Block(m)
+	return max(0, min(s.outlook.Error[block], reserve-s.outlook.Allowance[block]))
 }
 
 // effectOf returns what a site's timed thermostats draw beyond no event.
@@ -252,7 +258,8 @@ func (m *timedMember) offset(account *ledger.Account) protocol.CentiC {
 		// If its resident turns far down, a room takes longer to cool by this much than its bridge takes to remove the hold.
 		cooling protocol.CentiC = 150
 	)
-	if m.house == nil || m.store.Unfit != resource.Fit {
+	// A thermostat keeps no lowest floor by itself. So none is held that is ever set too low for the deepest hold: its resident may go lower while it is out of reach.
+	if m.house == nil || m.store.Unfit != resource.Fit || m.device.Leeway.Deepest(m.device.Setpoint) < noticed {
 		return 0
 	}
 	floor := m.store.FloorBelow

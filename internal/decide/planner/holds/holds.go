@@ -2,7 +2,7 @@
 //
 // A hold gives most at first, and less as the house's walls cool. So holds are started one by one, to keep a cut flat (start.go).
 // Each end is a restart, which needs room on the transformer and under the feeder's ceiling (end.go). A hold that has been
-// sent is changed only by moving its end (move.go). journal/timed-holds.md has the reasons.
+// sent is changed only by moving its end (move.go, putoff.go). journal/timed-holds.md has the reasons.
 package holds
 
 import (
@@ -43,6 +43,10 @@ type Thermostat struct {
 	Outdated, Hurried bool
 	// Misplaced means that its hold was timed for a cut which has moved.
 	Misplaced bool
+	// Excluded means that its home must be let go, so its hold can grow no longer.
+	Excluded bool
+	// Answering means that it will soon say which of two holds it has, and is charged for both until then.
+	Answering bool
 }
 
 // Site is one transformer.
@@ -53,6 +57,8 @@ type Site struct {
 	Draft *ledger.Draft
 	// Room is the kW that restarts and warming may add to its ledger.
 	Room func(protocol.Minute) float32
+	// Slack is the kW by which its ledger may fall short before a restart that is booked has lost its room.
+	Slack func(protocol.Minute) float32
 	// Spare, unless it is nil, is the kW that new holds and moves may add to its simulated load.
 	Spare func(protocol.Minute) float32
 	// Effect is what its thermostats draw beyond no event. Holds that are made, moved or supposed are added to it.

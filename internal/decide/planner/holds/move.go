@@ -40,7 +40,7 @@ func (x *Section) Move() {
 		switch t, hold := m.Thermostat, m.Plan.Hold; {
 		case (hold.From >= t.Terms.CutEnd || t.Misplaced) && hold.From >= x.Now+t.Leeway.Lead(1):
 			x.takeBack(m.site, t)
-		case hold.Until-protocol.EarlyRise >= x.Now+t.Leeway.Lead(2) && x.moveEnd(m.site, t, risen):
+		case x.endCanMove(t) && x.moveEnd(m.site, t, risen):
 		case t.Outdated && t.Terms.CutEnd <= t.Plan.CutEnd:
 			plan := *t.Plan
 			plan.Events, plan.CutEnd = t.Terms.Events, cmp.Or(t.Terms.CutEnd, x.Now)
@@ -88,10 +88,19 @@ func (x *Section) moveEnd(s *Site, t *Thermostat, risen []float32) bool {
 		m.take(x.room)
 		m.take(s.spare)
 		risen[k] += measure.KW(is.load - t.Normal)
-		for j := min(old, k); j < max(old, k)+tailSlots; j++ {
-			s.Effect.Add(x.minute(j), r.at(j, start, k, is)-r.at(j, start, old, was))
-		}
+		x.addEffect(s, m)
 		return true
 	}
 	return false
+}
+
+// endCanMove reports whether there is time to write another end for a thermostat's hold.
+func (x *Section) endCanMove(t *Thermostat) bool {
+	return t.Plan.Hold.Until-protocol.EarlyRise >= x.Now+t.Leeway.Lead(2)
+}
+
+func (x *Section) addEffect(s *Site, m move) {
+	for k := min(m.from, m.to); k < max(m.from, m.to)+tailSlots; k++ {
+		s.Effect.Add(x.minute(k), m.at(k, m.start, m.to, m.is)-m.at(k, m.start, m.from, m.was))
+	}
 }

@@ -213,3 +213,12 @@ func TestNoTimedRestartIsAtRiskUntilItsTransformerIsDerated(t *testing.T) {
 		}
 	})
 }
+
+func TestTimedRestartsThatLoseTheirRoomArePutOff(t *testing.T) {
+	result := runTimed(t, timedStreet+allTimed+"run: {start: d1 16:00, end: d2 04:00}\n"+timedCall+
+		"- {at: d1 17:20, do: derate_transformers, scope: all, limit_pct_of_before: 85}\n")
+	// Left where they are, they give 189%, and two. Some are too near to be moved.
+	if t.Log(*result.OverLimitPct); *result.OverLimitPct > 140 || result.AddedOverloadTransformers > 0 {
+		t.Errorf("transformers were over their limits for %.0f%% of their twins' time, and %d had added overload", *result.OverLimitPct, result.AddedOverloadTransformers)
+	}
+}
