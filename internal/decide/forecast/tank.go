@@ -9,6 +9,9 @@ import (
 // usualTankBand is the share of its capacity that a tank is taken to lose before it heats, until it has shown otherwise.
 const usualTankBand = 0.08
 
+// learningBand is about one cycle of a thermostat. It goes by time, since the first tanks to call are no fair sample.
+const learningBand = 2 * protocol.Hour
+
 // longestTankStep is the longest silence that a shadow is run through in one step. A shower takes about as long to make up.
 const longestTankStep = 30 * protocol.OneMinute
 
@@ -22,6 +25,10 @@ type tank struct {
 	// top is what it holds when full, and callsAt the lack at which the shadow next heats.
 	top     float32 `wire:"5"`
 	callsAt float32 `wire:"4"`
+	// holds is the lack that the shadow keeps to, until its band is known.
+	holds float32 `wire:"8700,since8"`
+	// unwatched is how much longer it must be left alone, before its band counts as known.
+	unwatched protocol.Millis `wire:"8701,since8"`
 	// element is the most that it has been seen to draw.
 	element protocol.Watts `wire:"6"`
 	// In its last silence, it used so many times its usual water.
@@ -40,7 +47,7 @@ func (t *tank) follow(d *device, now protocol.Instant, s stretch) (noEvent, dema
 		if t.top = max(t.top, float32(d.capacity)); d.Power == 0 && d.Mode == protocol.ModeNormal {
 			t.top = min(t.top, float32(d.stored)/(1-usualTankBand))
 		}
-		t.top = max(t.top, 1)
+		t.top, t.unwatched = max(t.top, 1), learningBand
 	}
 	if !s.inTouch() {
 		if t.quietUse = 1; s.known && during < 24*protocol.Hour {
@@ -50,7 +57,9 @@ func (t *tank) follow(d *device, now protocol.Instant, s stretch) (noEvent, dema
 	switch {
 	case d.undisturbed(now) || first:
 		t.copy(d, s.drawn, d.Mode == protocol.ModeNormal && s.inTouch())
-		noEvent = d.recentPower()
+		if noEvent = d.recentPower(); s.inTouch() {
+			t.unwatched = max(t.unwatched-during, 0)
+		}
 	case !s.inTouch() && (!s.known || during > longestTankStep || d.PowerBackAt > s.from.Minute()):
 		// The shadow would have made up whatever was used meanwhile, as far as its element could, but for the time without power.
 		if beyond := used - t.power(d)*hours(during); s.known && beyond > 0 {
@@ -63,7 +72,11 @@ func (t *tank) follow(d *device, now protocol.Instant, s stretch) (noEvent, dema
 		noEvent = t.noEvent(d, now.Minute()-1)
 	default:
 		t.lack += used
-		if t.on = t.on || t.lack >= t.callsAt; t.on {
+		if t.unwatched > 0 {
+			// A wrong guess at its band would have many shadows call at once. Tanks together draw what is used, so this one makes that up as it goes.
+			heat := min(max(t.lack-t.holds, 0), t.power(d)*hours(during))
+			t.lack, noEvent = t.lack-heat, heat/hours(during)
+		} else if t.on = t.on || t.lack >= t.callsAt; t.on {
 			heat := min(max(t.lack, 0), t.power(d)*hours(during))
 			t.lack -= heat
 			noEvent, t.on, t.callsAt = heat/hours(during), t.lack > 0, t.band(d, t.top)
@@ -92,6 +105,9 @@ func (t *tank) copy(d *device, drawn float32, inTouch bool) {
 		t.top -= lack / 4 // its resident may have turned it down
 	}
 	t.lack, t.on = t.top-float32(d.stored), d.Power > 0
+	if t.holds = t.lack; t.on { // beyond its band, it is making up for a shower
+		t.holds = min(t.lack, t.band(d, t.top))
+	}
 	// One that rests where it was expected to call will do so soon, but not in step with all the others like it.
 	const lots, soon = 16, 0.2
 	if t.callsAt = t.band(d, t.top); t.lack > t.callsAt {

@@ -5145,6 +5145,16 @@ func (m *tank) WriteWire(w *wire.Writer) {
 	if m.element != 0 {
 		w.Int(6, int64(m.element))
 	}
+	if w.Has(8) {
+		if m.holds != 0 {
+			w.Float32(8700, float32(m.holds))
+		}
+	}
+	if w.Has(8) {
+		if m.unwatched != 0 {
+			w.Int(8701, int64(m.unwatched))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -5163,6 +5173,10 @@ func (m *tank) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.top)
 		case 6:
 			wire.ReadInt(r, &m.element)
+		case 8700:
+			wire.ReadFloat32(r, &m.holds)
+		case 8701:
+			wire.ReadInt(r, &m.unwatched)
 		default:
 			r.Skip()
 		}
@@ -5177,6 +5191,8 @@ func (m *tank) ClearWire() {
 	wire.Zero(&m.callsAt)
 	wire.Zero(&m.top)
 	wire.Zero(&m.element)
+	wire.Zero(&m.holds)
+	wire.Zero(&m.unwatched)
 }
 
 // WriteWire is for package wire.
