@@ -24,9 +24,9 @@ func (o *Owner) freezeSamples() {
 	}
 }
 
-// fixStrata tells the book the strata of a section's homes, as soon as that has drawn.
+// fixStrata tells the book the strata of a section's homes, as soon as that has drawn and its plans are on their way.
 func (s *section) fixStrata(e *shard.Event) {
-	if draw := e.Draw(s.index); draw != nil && s.owner.book.AwaitsStrata(e.Event, s.stored().Feeder) {
+	if draw := e.Draw(s.index); draw != nil && !s.owner.arming() && s.owner.book.AwaitsStrata(e.Event, s.stored().Feeder) {
 		s.owner.book.SetStrata(e.Event, s.stored().Feeder, s.drawnFrom(e, draw))
 	}
 }

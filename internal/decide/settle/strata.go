@@ -34,17 +34,16 @@ type StratumSum struct {
 // AwaitsStrata reports whether a section measures an event, and has yet to be told its homes' strata.
 func (b *Book) AwaitsStrata(id protocol.EventID, feeder string) bool {
 	a := b.account(id, feeder)
-	return a != nil && !a.final && a.Stores && a.drawn == nil
+	return a != nil && !a.final && a.Stores && a.strata() == nil
 }
 
 // SetStrata gives a section that awaits them the homes from which its holdout was drawn.
 func (b *Book) SetStrata(id protocol.EventID, feeder string, f *Freezing) {
 	f.sort()
-	a := b.account(id, feeder)
-	a.drawn, b.sheet(feeder).unsaved = cmp.Or(a.sample, &f.sample), true // a sample from before the upgrade is nearer to the draw
+	b.account(id, feeder).drawn, b.sheet(feeder).unsaved = &f.sample, true
 }
 
-// strata returns the homes of an account's draw, or nil. One from before level 8 has only those of its sample.
+// strata returns the homes of an account's draw, or nil. Its sample serves if that was frozen first, and before level 8.
 func (a *account) strata() *sample { return cmp.Or(a.drawn, a.sample) }
 
 func (a *account) placeOf(home string) Place {
@@ -57,8 +56,8 @@ func (a *account) placeOf(home string) Place {
 
 // vacated returns an empty part for each home of an account's draw that has no figures there. That ties its figures elsewhere to its stratum.
 func (a *account) vacated(measured func(home string) bool) (parts []Part) {
-	for i := 0; a.drawn != nil && i < len(a.drawn.homes); i++ {
-		if home := a.drawn.homes[i].home; !measured(home) {
+	for i := 0; a.stores() && a.strata() != nil && i < len(a.strata().homes); i++ {
+		if home := a.strata().homes[i].home; !measured(home) {
 			parts = append(parts, Part{Settlement: schema.Settlement{Event: a.ID, Home: home, Final: a.final && !a.uncommitted}, Place: a.placeOf(home)})
 		}
 	}
