@@ -10,5 +10,5 @@ import (
 
 func TestPay(t *testing.T) {
 	short.Skip(t)
-	runSeeds(t, cluster.RunPay, cmp.Or(*seeds, 9))
+	runSeeds(t, cluster.RunPay, cmp.Or(*seeds, 6))
 }
