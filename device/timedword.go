@@ -22,7 +22,7 @@ type word struct {
 
 // Copied says that its memory is empty or a copy, so that a bridge may have done things that it lacks. It must come before any downlink.
 func (t *Timed) Copied() {
-	t.memory.Sight.Copied = true
+	t.memory.Sight.Copied, t.memory.Writing.Alone = true, false // another hold may have been written since
 	t.share()
 	t.save()
 }

@@ -120,6 +120,8 @@ func (a *Acknowledged) Charge(p *Plan, now Minute) {
 	}
 	if p.Hold.Until > now && (a.BookedIn == 0 || p.Hold.From <= a.Booked.From) {
 		a.Booked, a.BookedIn = p.Hold.Sets(), p.Version
+	} else if p.Hold.Any() && p.Hold.From == a.Booked.From { // its end was brought forward, and every minute since is charged
+		a.Booked, a.BookedIn = Hold{}, 0
 	}
 }
 

@@ -47,9 +47,13 @@ type running struct {
 	log     *slog.Logger
 	clock   clock.Clock
 	started time.Time
-	store   *store
-	driver  driver.Driver
-	account *account.Account
+	// epoch is the host's time at the start, and ahead how far the dispatcher's was ahead of the host's in the last run.
+	epoch      protocol.Instant
+	ahead      protocol.Millis
+	aheadKnown bool
+	store      *store
+	driver     driver.Driver
+	account    *account.Account
 	// outbox has the reports that wait for the store, whose bytes are end to end in payloads.
 	outbox   []outgoing
 	payloads []byte
@@ -57,7 +61,7 @@ type running struct {
 
 	requests, failures uint64
 	countedAt          time.Time
-	// paceAt is when the account's pace is next stored.
+	// paceAt is when the account's pace and the host's error are next stored.
 	paceAt       protocol.Millis
 	complainedAt map[protocol.Fault]time.Time
 }
@@ -94,6 +98,7 @@ func (b *Bridge) openAccount(folder Folder) (_ *running, err error) {
 		upgraded = upgraded || found && r.store.unsealed
 		config.Members[i] = account.Member{Device: t.Device, Varies: t.Varies, Store: memoryOf{r.store, t.Device}, Memory: memory, Copied: r.store.copied || !found}
 	}
+	r.epoch, r.aheadKnown = config.Epoch, r.store.get(aheadKey, &r.ahead)
 	if r.driver, config.Limits, err = makers[settings.Driver].open(folder, &settings, host{b.config.Zone, r.now, r.log, r.store.copied && !upgraded}); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), r.store.close())
 	}
@@ -109,10 +114,14 @@ func (r *running) timer() protocol.Millis { return r.clock.Scaled(time.Since(r.s
 func (r *running) now() protocol.Instant {
 	if began := protocol.Instant(r.began.Load()); began != 0 {
 		return began.Add(r.timer())
-	} else if r.timer() >= aloneAfter {
-		return r.clock.Now()
 	}
-	return 0
+	switch timer := r.timer(); {
+	case timer < aloneAfter:
+		return 0
+	case r.aheadKnown:
+		return r.epoch.Add(r.ahead + timer)
+	}
+	return r.clock.Now()
 }
 
 func (r *running) receive(timer protocol.Millis, d *delivery) {
@@ -238,7 +247,9 @@ func (r *running) count() {
 		}
 	}
 	if r.stats.Store(&s); r.timer() >= r.paceAt {
-		r.store.set(paceKey, r.account.Pace())
+		if r.store.set(paceKey, r.account.Pace()); r.account.Began() != 0 {
+			r.store.set(aheadKey, r.account.Began().Sub(r.epoch))
+		}
 		r.paceAt = r.timer() + protocol.OneMinute
 	}
 	r.countedAt = time.Now()

@@ -36,8 +36,8 @@ type store struct {
 // A copy of a file has another time of its last change, which no program can set. So a store has a file, and that file's time under a key that is no device's.
 const sealFile, sealKey = "SEAL", "\x00seal"
 
-// paceKey has the account's pace.
-const paceKey = "\x00pace"
+// paceKey has the account's pace, and aheadKey how far the dispatcher's clock is ahead of the host's.
+const paceKey, aheadKey = "\x00pace", "\x00ahead"
 
 var errLocked = errors.New("another bridge is running")
 
@@ -120,7 +120,13 @@ func (s *store) load(id string) (m device.Memory, found bool) {
 }
 
 // commit returns nil once all that has been saved is on the disk.
-func (s *store) commit() error {
+func (s *store) commit() (err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // the database panics if it cannot begin a new log
+			s.fail(fmt.Errorf("%v", cause))
+			err = s.failure()
+		}
+	}()
 	if s.failure() == nil && !s.batch.Empty() {
 		s.fail(errors.Join(s.batch.Commit(pebble.Sync), s.batch.Close()))
 		s.batch = s.db.NewBatch()

@@ -135,3 +135,14 @@ func expectSameEvents(t *testing.T, folder Folder, settings Settings, words []pr
 		t.Errorf("the client is sent %d events: %.200s", len(events), answer.Body)
 	}
 }
+
+func TestWithNoServerADriverGoesByTheHostsClockAsLastCorrected(t *testing.T) {
+	r := &running{started: time.Now(), epoch: 1 << 40, ahead: protocol.Hour, aheadKnown: true}
+	if r.now() != 0 {
+		t.Error("it does not wait for the servers")
+	}
+	r.started = r.started.Add(-aloneAfter.Duration())
+	if late := r.now().Sub(r.epoch.Add(aloneAfter + protocol.Hour)); late < 0 || late > protocol.OneMinute {
+		t.Errorf("it is %d ms off", late)
+	}
+}

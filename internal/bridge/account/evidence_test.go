@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/bridge/account"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/protocol"
 )
 
@@ -201,4 +202,31 @@ func TestTurningDownUnderTwoEndsIsOneOverride(t *testing.T) {
 	if r.run(minutes(5)); h.overrides != 1 || len(h.entries) > 0 {
 		t.Errorf("%d overrides are recorded: %s", h.overrides, h)
 	}
+}
+
+func TestAfterALostStoreAWriteOnItsWayStillUndoesAnOverride(t *testing.T) {
+	r, h := withOneHold(t, 8)
+	r.losses = 100
+	r.moveEnd(h, 300)
+	r.run(minutes(1))
+	r.bridges[0].wipe()
+	r.stop(5)
+	r.dismiss(h)
+	r.losses = 0
+	r.pass(h, device.Errand{Kind: device.Write, Entry: device.Entry{Version: h.issued, Hold: h.offered().Hold}})
+	r.run(minutes(30))
+	knownbug.Expect(t, "ecobee_override_without_evidence_is_missed", h.overrides == 0 && h.wasHeld, "%d overrides are recorded: %s", h.overrides, h)
+}
+
+func TestARemovalThatIsKeptForAnAbsentThermostatStillHasNoBooking(t *testing.T) {
+	r, h := withOneHold(t, 30)
+	entry := h.entries[0]
+	r.losses = 100
+	r.issue(0, protocol.Hold{})
+	r.run(minutes(1))
+	h.offline = true
+	r.run(minutes(60))
+	booked := slices.ContainsFunc(h.plans, func(p *protocol.Plan) bool { return p.Caps.At(r.now.Minute()) > 0 && p.Hold.Any() })
+	kept := h.removedAt[entry.Version] != 0 // such a cloud passes it on now, as the link returns
+	knownbug.Expect(t, "kept_removal_restarts_a_room_unbooked", kept && h.wasHeld && !booked, "a removal is kept (%t), and a restart is booked (%t)", kept, booked)
 }

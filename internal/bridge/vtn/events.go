@@ -21,9 +21,8 @@ const offerTime = protocol.OneMinute
 type state struct {
 	// Registration is empty until the client has registered.
 	Registration string `json:"registration,omitempty"`
-	// Stale says that the client may have been told more, and MuteUntil is when any event has ended that it is known to have been.
-	Stale     bool             `json:"stale,omitempty"`
-	MuteUntil protocol.Instant `json:"mute_until,omitempty"`
+	// Stale says that the client may have been told more.
+	Stale bool `json:"stale,omitempty"`
 	// Wanted has the reports to ask for, until the client has said that it will send them.
 	Wanted []wantedReport `json:"wanted,omitempty"`
 	// Asked has, by resource, a bit for each quantity that the client has been asked for.
@@ -252,7 +251,7 @@ func (s *state) change(e *event, now protocol.Instant) *terms {
 		return &terms{At: now, Version: e.Told.Version, Hold: e.Told.Hold}
 	case !e.Told.Cancelled && now.Minute() >= e.Told.Hold.Until:
 		// Its end was brought forward, and has passed with no answer. Every minute until the old end is booked, and clients answer nothing that is over.
-		return &terms{At: now, Version: e.Told.Version, Hold: e.Told.Hold, Cancelled: true}
+		return &terms{At: now, Version: e.Told.Version, Hold: e.Told.Hold, Cancelled: true, LandBy: e.Latest}
 	}
 	return nil
 }

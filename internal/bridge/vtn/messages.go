@@ -144,7 +144,7 @@ func (s *Server) take(m *message, unreadable error) (*reply, int, error) {
 		return nil, http.StatusServiceUnavailable, errors.New("the server may not know all your events; keep those that you have, and try again")
 	}
 	answer := &reply{name: "oadrResponse", Code: codeOK, Now: now, Request: m.RequestID, OwnRequest: rand.Text()}
-	if s.register(m, answer, now) {
+	if s.register(m, answer) {
 		s.converse(m, answer, now)
 	}
 	if answer.stores {
@@ -165,12 +165,8 @@ func (s *Server) mustWait(m *message, now protocol.Instant) bool {
 }
 
 // register deals with registration, and reports whether the message is another, from a client that is registered.
-func (s *Server) register(m *message, answer *reply, now protocol.Instant) bool {
+func (s *Server) register(m *message, answer *reply) bool {
 	kind := m.XMLName.Local
-	fresh := kind == "oadrQueryRegistration" || kind == "oadrCreatePartyRegistration" && m.Registration == ""
-	if s.state.Registration == "" && !fresh && s.state.Stale && s.state.MuteUntil == 0 {
-		s.state.MuteUntil, answer.stores = (now.Minute() + protocol.Horizon).Start(), true
-	}
 	switch answer.Registration = s.state.Registration; {
 	case kind == "oadrQueryRegistration":
 		answer.name = "oadrCreatedPartyRegistration"

@@ -39,14 +39,6 @@ func (s *Server) doubt(now protocol.Instant) {
 	}
 }
 
-// fallBehind takes the state to lack things that the client has, until some minute at most.
-func (s *Server) fallBehind(until protocol.Minute, now protocol.Instant) {
-	if s.state.MuteUntil = max(s.state.MuteUntil, until.Start()); !s.state.Stale {
-		s.doubt(now)
-		s.markStale()
-	}
-}
-
 func (s *Server) markStale() {
 	s.state.Stale = true
 	for i := range s.resources {
@@ -54,12 +46,16 @@ func (s *Server) markStale() {
 	}
 }
 
-// mayDistribute reports whether the state is known to have all that the client has.
+// mayDistribute reports whether the state is known to have all that the client has. One that is stale waits for every resource, until any hold is over.
 func (s *Server) mayDistribute(now protocol.Instant) bool {
-	if s.answeredAt == 0 || s.answers < len(s.resources) && (now < s.state.MuteUntil || now.Sub(s.answeredAt) < lastWordWait) {
+	waits := now.Sub(s.answeredAt) < lastWordWait || s.state.Stale && now.Minute() < s.doubtedAt.Minute()+protocol.Horizon
+	if s.answeredAt == 0 || s.answers < len(s.resources) && waits {
 		return false
 	}
-	s.state.Stale, s.state.MuteUntil = false, 0
+	if s.state.Stale {
+		s.state.Stale = false
+		s.save()
+	}
 	return true
 }
 
@@ -71,9 +67,11 @@ func (s *Server) Vouch(thermostat int, acknowledged protocol.Acknowledged) {
 	if now == 0 {
 		return
 	}
-	if until := s.state.behindUntil(resource, acknowledged, now); until != 0 {
-		s.fallBehind(until+protocol.EarlyRise, now)
-		r.stale = true
+	if s.state.behind(resource, acknowledged, now) {
+		if r.stale = true; !s.state.Stale {
+			s.doubt(now)
+			s.markStale()
+		}
 	}
 	if r.stale {
 		s.state.rebuild(resource, acknowledged, now)
@@ -84,6 +82,7 @@ func (s *Server) Vouch(thermostat int, acknowledged protocol.Acknowledged) {
 	}
 	r.excused = false
 	s.count(r)
+	s.mayDistribute(now) // the last word ends the state's staleness
 }
 
 // Excuse implements driver.Forgetful.
@@ -100,18 +99,13 @@ func (s *Server) count(r *resource) {
 	}
 }
 
-// behindUntil returns the last end of a hold that the state has missed, or whose removal it has missed. It is zero if there is none.
-func (s *state) behindUntil(resource string, a protocol.Acknowledged, now protocol.Instant) (until protocol.Minute) {
+// behind reports whether the state has missed a hold that is not over, or the removal of one.
+func (s *state) behind(resource string, a protocol.Acknowledged, now protocol.Instant) bool {
 	keeps := func(h protocol.Hold) bool { return device.Entry{Hold: h}.Keeps(a.Hold, now.Minute()) }
-	if now.Minute() < a.Hold.Until && !slices.ContainsFunc(s.Told[resource], keeps) {
-		until = a.Hold.Until
-	}
-	for _, e := range s.live(resource, now) {
-		if t := e.Told; t != nil && !t.Cancelled && t.Version < a.Version && now.Minute() < t.Hold.Until && !keeps(t.Hold) {
-			until = max(until, t.Hold.Until)
-		}
-	}
-	return until
+	return now.Minute() < a.Hold.Until && !slices.ContainsFunc(s.Told[resource], keeps) || slices.ContainsFunc(s.live(resource, now), func(e *event) bool {
+		t := e.Told
+		return t != nil && !t.Cancelled && t.Version < a.Version && now.Minute() < t.Hold.Until && !keeps(t.Hold)
+	})
 }
 
 // rebuild gives a resource the hold that is booked, whatever the client may have been told. Distributing that restarts no room that the ledger does not charge.
@@ -119,7 +113,7 @@ func (s *state) rebuild(resource string, a protocol.Acknowledged, now protocol.I
 	// No modification that another server made is as high as the seconds since 2020.
 	const epoch = 1_577_836_800
 	t := terms{Number: uint32(max(int64(now)/int64(protocol.Second)-epoch, 0)), At: now, Version: a.BookedIn, Hold: a.Booked}
-	if a.BookedIn == 0 { // servers of version 0.8 tell only what was acknowledged
+	if a.Issued == 0 { // servers of version 0.8 tell only what was acknowledged
 		t.Version, t.Hold = a.Version, a.Hold
 	}
 	s.remember(resource, a.Hold, now)
@@ -142,6 +136,12 @@ func (s *state) rebuild(resource string, a protocol.Acknowledged, now protocol.I
 		}
 	}
 	if !wanted {
+		if a.Offered != 0 && now.Minute() < a.Hold.Until && !t.Hold.Any() {
+			// Its end was brought forward, and has passed. Only an answer shows that the old one is gone.
+			e := s.add(resource, a.Version, now)
+			s.tell(resource, e, terms{At: now, Version: a.Version, Hold: protocol.Hold{From: a.Hold.From, Until: now.Minute(), Offset: a.Hold.Offset}, Cancelled: true, LandBy: a.Hold.Until}, now)
+			e.Latest = a.Hold.Until
+		}
 		return
 	}
 	if same == nil {

@@ -107,7 +107,7 @@ func New(config Config) (*Server, error) {
 	if s.state.Stale || config.Copied {
 		s.markStale()
 	}
-	if config.Copied && s.state.Registration != "" { // its host will not say so again
+	if config.Copied { // its host will not say so again
 		s.save()
 	}
 	return s, nil
@@ -207,15 +207,15 @@ func (s *Server) survey(position int, now protocol.Instant) account.Shown {
 	switch sure := s.mayDistribute(now); {
 	case !shown.Online && r.unreadable != nil:
 		shown.Fault = protocol.FaultCloudGarbled
-	case !sure && now < s.state.MuteUntil && now.Sub(s.doubtedAt) >= urgentWait:
+	case !sure && s.state.Stale && s.answeredAt != 0 && now.Sub(s.doubtedAt) >= urgentWait:
 		shown.Unfit, shown.Cause = protocol.FaultCloudLogin, fmt.Errorf(
-			"%s is lost or stale, and the servers have not told of every thermostat; events wait for them or until %s, since those that are left out are cancelled",
-			s.config.StatePath, stamp(s.state.MuteUntil))
+			"%s is lost or stale, and the servers have not told of every thermostat; events wait for them, since those that are left out are cancelled",
+			s.config.StatePath)
 	case s.unsaved != nil:
 		shown.Unfit, shown.Cause = protocol.FaultBridgeStore, s.unsaved
 	case r.unreadable != nil:
 		shown.Unfit = protocol.FaultCloudGarbled
-	case !read:
+	case !read, !sure && s.state.Stale:
 		shown.Unfit = protocol.FaultCloudQuiet
 	}
 	shown.Revision = strconv.Itoa(r.revision) + ":" + strconv.Itoa(int(shown.Unfit))
