@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"maps"
 	"slices"
 
 	"northmere.example/rebound/internal/model/commitment"
@@ -173,7 +174,7 @@ func (s *stock) enter(feeder string, promises book) {
 		s.note("kW added", feeder, added[i].Watts.KW())
 		for m := added[i].From; m < added[i+1].From; m += 5 {
 			all, left := s.left(feeder, m, asked.Add(-newsTakes))
-			if total.At(m).KW() > modelError*left {
+			if total.At(m).KW() > modelError*left+s.shortfalls(feeder, m, asked.Add(-newsTakes)) {
 				fail("%.1f kW are added for minute %d of %q, which makes %.1f, and its homes have %.1f left", added[i].Watts.KW(), m-s.world.Start.Minute(), feeder, total.At(m).KW(), left)
 			}
 			if s.oneEventEach && deepest.KW() > modelError*all {
@@ -181,6 +182,22 @@ func (s *stock) enter(feeder string, promises book) {
 			}
 		}
 	}
+}
+
+// shortfalls returns, for the fleet, what its feeders have lost since they promised it. That leaves the others' spare kW as it is.
+func (s *stock) shortfalls(feeder string, m protocol.Minute, by protocol.Instant) (kW float64) {
+	for _, other := range slices.Sorted(maps.Keys(s.books)) {
+		if feeder != "" || other == "" {
+			continue
+		}
+		var promised commitment.Watts
+		for _, profile := range s.books[other] {
+			promised += profile.At(m)
+		}
+		_, left := s.left(other, m, by)
+		kW += max(0, promised.KW()-modelError*left)
+	}
+	return kW
 }
 
 // hadOutage reports whether a transformer has lost power.
