@@ -98,8 +98,8 @@ func (c *Charger) Step(timer protocol.Millis, car Car) protocol.Watts {
 // due reports whether the car must charge now to be full in time.
 func (c *Charger) due() bool {
 	needs := protocol.TimeToCharge(c.car.Needs, c.car.Most)
-	// A cut's promise counts on the car's last hour, and so does the queue after an outage.
-	if plan := c.Plan(); plan != nil && plan.Pickup != nil && len(plan.Events) == 0 && !c.PickingUp() {
+	// The queue after an outage counts on the car's last hour.
+	if plan := c.Plan(); plan != nil && (plan.Reserve > 0 || plan.Pickup != nil) && !c.PickingUp() {
 		needs += outageTime
 	}
 	return c.car.DueIn <= needs

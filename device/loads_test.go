@@ -147,9 +147,15 @@ func TestACarChargesWhateverItsCapOnceItMust(t *testing.T) {
 }
 
 func TestUnderProtectionACarKeepsAnHourInHand(t *testing.T) {
-	for from, events := range map[protocol.Millis][]protocol.EventID{480 - 205: nil, 480 - 145: {1}} {
+	const early, late = 480 - 205, 480 - 145
+	for _, c := range []struct {
+		pickup  *protocol.Pickup
+		reserve protocol.WattHours
+		from    protocol.Millis
+	}{{&protocol.Pickup{Standby: zero + 600}, 0, early}, {nil, 7200, early}, {nil, 0, late}} {
 		b, charger, step := newTestCharger(t, 0, &Car{Needs: 14_400, HasDue: true, DueIn: 8 * protocol.Hour}, true)
-		charger.Plan().Events, charger.Plan().Pickup = events, &protocol.Pickup{Standby: zero + 600}
+		plan, from := charger.Plan(), c.from
+		plan.Events, plan.Pickup, plan.Reserve = []protocol.EventID{1}, c.pickup, c.reserve
 		b.expectUntil(10, 7200, step)
 		b.expectUntil(from, 0, step)
 		b.expectUntil(from+1, 7200, step)

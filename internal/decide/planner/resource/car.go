@@ -16,11 +16,18 @@ const (
 
 // Car describes a charger, and the car that is at it or may come, and adds what it draws with no event to baseline.
 // Its floor is its deadline: it may lack only what it can still take by then, beside what it has yet to want.
-func Car(_ *grid.Device, model *forecast.Appliance, reading Reading, times *Times, baseline []float32) Store {
+// Under protection its plans carry a reserve, for which its charger keeps an hour in hand. No cut may then count on that hour.
+// Protection's own turns aim sooner still.
+func Car(nameplate *grid.Device, model *forecast.Appliance, reading Reading, times *Times, baseline []float32) Store {
 	s := appliance(model, measure.KW(model.Most), reading, times, baseline)
 	s.Grace, s.Floors = carGrace, times.Series()
 	spare := protocol.TimeToCharge(0, model.Most)
 	perLevel := float32(protocol.TimeToCharge(protocol.WattHours(model.Most), model.Most) - spare)
+	if reading.Protected {
+		if s.Reserve = protocol.WattHours(nameplate.Rated); reading.ForCut {
+			spare += protocol.Hour
+		}
+	}
 	var toCome float32 // levels, from the end of a step until the car is next due
 	var due protocol.Minute
 	for k := len(s.Floors) - 1; k >= 0; k-- {

@@ -166,6 +166,8 @@ type Reading struct {
 	Abilities                protocol.Abilities
 	// Withheld is the kWh that its plans have kept from it, by the ledger's reckoning.
 	Withheld float32
+	// Protected means that its transformer is under protection. ForCut means that an event's plans are being made for it.
+	Protected, ForCut bool
 }
 
 // NoEvent returns its part of its transformer's baseline in step k.

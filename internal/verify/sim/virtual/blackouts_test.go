@@ -62,3 +62,11 @@ timeline:
 		t.Errorf("that is far more than the %d that are known", known)
 	}
 }
+
+func TestProtectedCarsKeepTheirHourThroughACutWithLinksLost(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Load("testdata/cars-in-a-morning-cut.yaml", scenario.Options{})), ledger)
+	if requirePromises(t, result); result.Events[0].Admitted == 0 {
+		t.Error("the cut was refused, so no car had an event's plan")
+	}
+}
