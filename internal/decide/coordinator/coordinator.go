@@ -2,7 +2,7 @@
 // the desired state, has calls decided, and holds events to their promises.
 //
 // A Coordinator exists only on the control group's leader. All that it remembers is what is
-// in flight, so a new one carries on from the state alone. The package has no I/O, clocks or goroutines.
+// in flight, and how it steers each cut, which owners keep for the next one. The package has no I/O, clocks or goroutines.
 package coordinator
 
 import (

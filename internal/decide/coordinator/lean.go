@@ -54,7 +54,7 @@ func (l *leaning) gap() (share float64, urgent bool) {
 // next returns it after one more balance. It starts from the lean that the balance shows, so that none is asked for twice.
 func (l leaning) next(e *control.Task, b *owner.Balance, doubt float32, now protocol.Instant) leaning {
 	var latest float64
-	if least, most, steady := corridor(e, doubt, now.Minute()); steady && adjustable(e, now) && !b.Unmeasured && b.Promised > 0 {
+	if least, most, steady := corridor(e, doubt, now.Minute()); steady && adjustable(e, now) && b.Promised > 0 {
 		chance, measured := leanChances*chanceWatts*math.Sqrt(float64(e.Round.Homes)), float64(b.Measured)
 		lowest := float64(least) - max(0, chance-float64(b.Stuck)) // what sections know that they lack is no chance
 		latest = (min(max(measured, lowest), float64(most)+chance) - measured) / float64(least)

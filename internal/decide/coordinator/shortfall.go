@@ -98,14 +98,11 @@ type makeUpChange struct {
 }
 
 // makeUp proposes the raise that a cut's balance calls for, if any.
-func (k *Coordinator) makeUp(e *control.Task, balance *owner.Balance) {
-	if !adjustable(e, k.now) {
+func (k *Coordinator) makeUp(e *control.Task, balance *owner.Balance, leaning *leaning) {
+	if !adjustable(e, k.now) || leaning.trimmable(balance) {
 		return
 	}
 	id, present := e.Order.Event, e.Order.MakeUp
-	if leaning := k.watch.leans[id]; leaning.trimmable(balance) {
-		return
-	}
 	makeUp := wanted(e, balance, present)
 	if last := k.watch.changes[id]; k.now.Sub(last.at) < takingEffect {
 		// The balance does not show the last change yet, so only a shortfall that has grown by a quarter is news.

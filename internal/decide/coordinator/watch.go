@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/control"
@@ -19,9 +20,26 @@ type watch struct {
 	changes map[protocol.EventID]makeUpChange
 	// shortSince is when each cut that is measured far short of its promise began to be.
 	shortSince map[protocol.EventID]protocol.Instant
-	// corrections are passed to the shards, for steering and the live feed.
-	corrections map[protocol.EventID]correction
-	leans       map[protocol.EventID]leaning
+	// courses has an entry for each event, once its shards have said how the last coordinator steered it.
+	courses map[protocol.EventID]course
+}
+
+// course is how an event is being steered.
+type course struct {
+	// steer is passed to the shards.
+	steer   owner.Steer
+	leaning leaning
+}
+
+// resumed returns the course that goes on from a steer, which is nil if no owner had one.
+func resumed(kept *owner.Steer) (c course) {
+	if kept != nil {
+		c.steer = *kept
+		for i := range c.leaning.leans {
+			c.leaning.leans[i] = float64(kept.Lean)
+		}
+	}
+	return c
 }
 
 // askBalances asks how each admitted event stands, if that is due, and acts once all its shards have answered.
@@ -31,41 +49,68 @@ func (k *Coordinator) askBalances() {
 		return
 	}
 	k.askEmigrants()
-	last := k.watch
-	k.watch = watch{askedAt: now, changes: map[protocol.EventID]makeUpChange{}, shortSince: map[protocol.EventID]protocol.Instant{}, leans: map[protocol.EventID]leaning{}}
-	k.watch.corrections = map[protocol.EventID]correction{}
+	// Replies must not read the state.
+	level, last := k.state.Level, k.watch
+	k.watch = watch{askedAt: now, changes: map[protocol.EventID]makeUpChange{}, shortSince: map[protocol.EventID]protocol.Instant{}, courses: map[protocol.EventID]course{}}
 	for _, e := range k.state.Committed(now.Minute()) {
-		k.watch.changes[e.Order.Event], k.watch.shortSince[e.Order.Event] = last.changes[e.Order.Event], last.shortSince[e.Order.Event]
-		leaned, corrected := last.leans[e.Order.Event], last.corrections[e.Order.Event]
-		k.watch.leans[e.Order.Event], k.watch.corrections[e.Order.Event] = leaned, corrected
+		id := e.Order.Event
+		k.watch.changes[id], k.watch.shortSince[id] = last.changes[id], last.shortSince[id]
+		c, known := last.courses[id]
+		if known {
+			k.watch.courses[id] = c
+		}
 		// Until the shards have a change, they speak of another cut than the control group does.
-		delivered := k.state.EventDelivered(e.Order.Event)
+		delivered := k.state.EventDelivered(id)
 		sum, waiting := &owner.Balance{Unsure: !delivered}, len(e.Audience)
 		for _, to := range e.Audience {
-			k.send(to, owner.Request{Query: &owner.Query{Balance: e.Order.Event, Lean: float32(leaned.lean()), Blend: corrected.by, Doubt: corrected.doubt}}, func(reply *owner.Reply) {
+			k.send(to, owner.Request{Query: &owner.Query{Balance: id, Steer: c.steer, Resumes: !known}}, func(reply *owner.Reply) {
 				if reply.View != nil && reply.View.Balance != nil {
 					sum.Add(reply.View.Balance)
 				} else {
-					sum.Unsure = true
+					sum.Unsure, sum.Unmeasured = true, true
 				}
-				if waiting--; waiting == 0 && k.watch.askedAt == now {
-					corrected = corrected.next(sum, e.Round.Homes)
-					k.watch.corrections[e.Order.Event] = corrected
-					if len(e.Order.Eased) > 0 {
-						sum.Promised = min(sum.Promised, e.Promised.At(now.Minute()), e.Promised.At(max(now.Minute()-owner.BalanceMinutes, e.Order.Start)))
-					}
-					k.watch.leans[e.Order.Event] = leaned.next(e, sum, corrected.doubt, now)
-					k.makeUp(e, sum)
-					if k.ease(e, sum) {
-						return // what the shards expect is about to change
-					}
-					if k.reassess(e, sum); delivered {
-						k.join(e, sum)
-					}
+				if waiting--; waiting > 0 || k.watch.askedAt != now {
+					return
+				}
+				if len(e.Order.Eased) > 0 {
+					sum.Promised = min(sum.Promised, e.Promised.At(now.Minute()), e.Promised.At(max(now.Minute()-owner.BalanceMinutes, e.Order.Start)))
+				}
+				if !level.Has(wire.Format8) {
+					sum.BaselineKW = 0 // older servers leave theirs out, and share a correction by homes
+				}
+				balance := k.steer(e, sum, now)
+				if k.ease(e, balance) {
+					return // what the shards expect is about to change
+				}
+				if k.reassess(e, balance); delivered {
+					k.join(e, balance)
 				}
 			})
 		}
 	}
+}
+
+// steer moves an event's course and its make-up by the sum of its shards' balances, which it returns as the holdout corrects it.
+// A shard that has not measured its part may be giving all of it, so a sum without that moves nothing.
+func (k *Coordinator) steer(e *control.Task, sum *owner.Balance, now protocol.Instant) *owner.Balance {
+	id, homes := e.Order.Event, e.Round.Homes
+	c, known := k.watch.courses[id]
+	if !known {
+		c = resumed(sum.Kept)
+	}
+	if sum.Unmeasured {
+		if sum.Kept != nil {
+			k.watch.courses[id] = c
+		}
+		return sum
+	}
+	c.steer = corrected(c.steer, sum, homes)
+	steered := correctedBy(*sum, c.steer.Deepening(), homes)
+	c.leaning = c.leaning.next(e, steered, c.steer.Doubt, now)
+	c.steer.Lean = float32(c.leaning.lean())
+	k.watch.courses[id] = c
+	k.makeUp(e, steered, &c.leaning)
+	return correctedBy(*sum, c.steer.Blend, homes)
 }
 
 // join has an event list what sections have promised since it was answered. Its nearest minutes

@@ -326,8 +326,10 @@ func (s *section) narrowHoldouts() {
 		}
 		_, homes := s.order(&e.Order)
 		wanted, _ := e.Promised(s.index).Within(commitment.Span{From: o.now.Minute(), Until: e.End}).Peak()
-		if s.roomy(e, homes) {
-			wanted += commitment.Watts(askOf(0, e.MakeUp, homes))
+		if e.MakeUp > 0 && s.roomy(e, homes) {
+			// A make-up at most doubles the ask. A lean may call for more.
+			leaned := float32(commitment.Likeliest(wanted, homes, e.Target != nil)) * (1 + o.steerOf(e.Event).Lean)
+			wanted = max(wanted+commitment.Watts(askOf(0, e.MakeUp, homes)), commitment.Watts(leaned))
 		}
 		if kept := homes - len(draw.Homes) + len(draw.Core.Homes); wanted*commitment.Watts(homes) > commitment.Watts(r.most)*commitment.Watts(kept) {
 			o.propose(&shard.Narrow{Event: e.Event, Section: s.index}, nil)

@@ -27,6 +27,10 @@ type Balance struct {
 	Stuck   commitment.Watts
 	// Holdout is what Blend goes by.
 	Holdout *holdout.Sums `json:",omitempty"`
+	// BaselineKW is the model's, by which a correction is shared out.
+	BaselineKW float64 `json:",omitempty"`
+	// Kept is the newest steer that any owner has, if the query resumed.
+	Kept *Steer `json:",omitempty"`
 	// RoomyHomes is as in an offer. Only those are asked to make up for others.
 	RoomyHomes int
 	// Committed is all that sections have promised, whether or not the control group has been told.
@@ -47,7 +51,10 @@ func (b *Balance) Add(other *Balance) {
 	b.Promised, b.Measured, b.RoomyHomes = b.Promised+other.Promised, b.Measured+other.Measured, b.RoomyHomes+other.RoomyHomes
 	b.Reported, b.Unmeasured, b.Steered = b.Reported+other.Reported, b.Unmeasured || other.Unmeasured, b.Steered || other.Steered
 	b.CommonError, b.OwnVariance, b.Stuck = b.CommonError+other.CommonError, b.OwnVariance+other.OwnVariance, b.Stuck+other.Stuck
-	b.Holdout = b.Holdout.Plus(other.Holdout)
+	b.Holdout, b.BaselineKW = b.Holdout.Plus(other.Holdout), b.BaselineKW+other.BaselineKW
+	if other.Kept != nil && (b.Kept == nil || other.Kept.Balances > b.Kept.Balances) {
+		b.Kept = other.Kept
+	}
 	b.Expected, b.Unsure = b.Expected.Plus(other.Expected), b.Unsure || other.Unsure
 	b.Committed, b.Copied, b.Drag = b.Committed.Plus(other.Committed), b.Copied.Plus(other.Copied), b.Drag.Plus(other.Drag)
 	b.ExpectedDrag = b.ExpectedDrag.Plus(other.ExpectedDrag)
@@ -73,7 +80,7 @@ func (b *Balance) Blend() (by, doubt commitment.Watts) {
 func (o *Owner) balance(id protocol.EventID) *Balance {
 	e := o.state.Event(id)
 	if e == nil || e.Stage != shard.Admitted || e.End <= o.now.Minute() {
-		return &Balance{Unsure: true}
+		return &Balance{Unsure: true, Unmeasured: true}
 	}
 	balance := o.measure(e)
 	balance.Copied = e.Copied
@@ -104,7 +111,7 @@ func (o *Owner) measure(e *shard.Event) *Balance {
 		return &Balance{Unmeasured: true}
 	}
 	report, sums, _ := o.book.Compared(e.Event, o.lastPlan)
-	if balance.Holdout = sums; len(report.Points) < BalanceMinutes {
+	if balance.Holdout, balance.BaselineKW = sums, report.BaselineKW; len(report.Points) < BalanceMinutes {
 		return balance
 	}
 	for _, point := range report.Points[len(report.Points)-BalanceMinutes:] {

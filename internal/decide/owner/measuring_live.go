@@ -24,10 +24,8 @@ func (o *Owner) live(at protocol.Instant) *views.Live {
 			}
 			if report, has := o.book.Reduction(e.Event, schema.ReductionQuery{Feeder: part.Feeder}, o.lastPlan); has {
 				cut := lastMinute(&report)
-				for _, l := range o.leans {
-					if l.event == e.Event && !o.elapsed(l.at, leanLasts) && at.Minute() < e.End {
-						cut.ReductionKW += float64(l.blend) * float64(cut.Homes) / 1000
-					}
+				if steer := o.steerOf(e.Event); at.Minute() < e.End {
+					cut.ReductionKW += steer.partOf(steer.Blend, &report)
 				}
 				cut.PromisedKW, cut.RoomKW = e.Promised(s.index).At(at.Minute()).KW(), s.roomUp(e).KW()
 				part.Cuts = append(part.Cuts, cut)

@@ -24,7 +24,7 @@ const (
 type ownerPlanning struct {
 	aside     func(*Errand)
 	expecting *Errand
-	leans     []lean
+	steers    map[protocol.EventID]heardSteer
 
 	// backlog lists the transformers on which some change may not be in force.
 	backlog []int32

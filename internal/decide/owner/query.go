@@ -48,8 +48,8 @@ func (o *Owner) view(q *Query) (*View, error) {
 	case q.Live != 0:
 		view.Live = o.live(q.Live)
 	case q.Balance != 0:
-		o.takeLean(lean{q.Balance, q.Lean, q.Blend, q.Doubt, o.now})
 		view.Balance = o.balance(q.Balance)
+		view.Balance.Kept = o.takeSteer(q)
 	case q.Emigrants:
 		for _, index := range o.backlog {
 			view.Emigrants = o.state.Emigrants(view.Emigrants, o.state.Transformers[index], o.now.Minute())

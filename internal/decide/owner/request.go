@@ -128,12 +128,9 @@ type Query struct {
 	Live protocol.Instant `json:",omitempty"`
 	// Balance names an event, to compare with its promise.
 	Balance protocol.EventID `json:",omitempty"`
-	// Lean goes with that. It is the share by which the event's sections should give more than their own parts, or less.
-	Lean float32 `json:",omitempty"`
-	// Blend goes with it too. It is the watts by which the holdout lately corrected the event's report, for each home.
-	Blend float32 `json:",omitempty"`
-	// Doubt is one standard deviation of that report, likewise.
-	Doubt float32 `json:",omitempty"`
+	// Steer goes with that, unless Resumes says that the coordinator is new, and asks for the last one's.
+	Steer
+	Resumes bool `json:",omitempty"`
 	// Rest is for a new target, and gives Rests.
 	Rest *RestQuery `json:",omitempty"`
 	// Emigrants asks for the devices whose old plans hold up a change, and Answered what is known of another shard's. Both give Emigrants.

@@ -52,13 +52,9 @@ type correction struct {
 	hours float64
 }
 
-// share returns a part's share of every correction. Batteries can leave an event with no baseline to go by.
+// share returns a part's share of every correction.
 func (c *correction) share(part *schema.ReductionPart) float64 {
-	const leastKWPerHome = 0.1
-	if c.whole.BaselineKW > leastKWPerHome*float64(c.whole.Homes) {
-		return part.BaselineKW / c.whole.BaselineKW
-	}
-	return float64(part.Homes) / float64(max(c.whole.Homes, 1))
+	return holdout.Portion{Homes: part.Homes, BaselineKW: part.BaselineKW}.ShareOf(holdout.Portion{Homes: c.whole.Homes, BaselineKW: c.whole.BaselineKW})
 }
 
 func (c *correction) move(part *schema.ReductionPart) {
