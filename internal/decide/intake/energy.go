@@ -5,6 +5,8 @@ import "northmere.example/rebound/protocol"
 const (
 	// Over a longer time between reports, the watts at each end say little of the energy.
 	longestStep = 150 * protocol.Second
+	// Up to this, they are still a better guide than nothing for a device that always reports so seldom.
+	longestPace = 20 * protocol.OneMinute
 	// fineStep is the watt-hours that a counter may lag its watts without being coarse: about 20 seconds of heat.
 	fineStep = 20
 	// A figure is wild once wildShare of its last few reports were wrong, and until soundShare were.
@@ -31,6 +33,7 @@ type Energy struct {
 	totals   streak         `wire:"121"`
 	lag      lag            `wire:"770,since5"`
 	reported protocol.Watts `wire:"-"`
+	pace     pace           `wire:"-"`
 	// steady is for how long its watts and its total have both stood still.
 	steady protocol.Millis `wire:"-"`
 	// Its total alone has stood still for this long, while its watts claimed so much. belied counts how often running it then showed otherwise.
@@ -39,6 +42,24 @@ type Energy struct {
 	idled    float32         `wire:"-"` // the part of that in which it was not running
 	belied   uint8           `wire:"-"`
 	averaged bool            `wire:"-"`
+}
+
+// pace tells a silence from the usual gap of a device that reports seldom.
+type pace struct {
+	// gap is the last that was longer than longestStep, and since is for how long reports have then come sooner.
+	gap, since protocol.Millis
+}
+
+// broken takes the time between two reports, and reports whether that was a silence.
+func (p *pace) broken(during protocol.Millis) bool {
+	const mostLost = 3 // reports running
+	if during <= longestStep {
+		p.since += during
+		return false
+	}
+	usual := during <= (mostLost+1)*p.gap && (p.since == 0 || p.since <= 2*longestStep && during <= longestPace)
+	*p = pace{gap: during}
+	return !usual
 }
 
 // streak is how often a figure has lately been wrong.
@@ -112,16 +133,17 @@ func (e *Energy) Read(r *protocol.Report, during protocol.Millis, rating Rating)
 		power = r.Power
 	}
 	var used float32
-	if during <= longestStep && !e.byTotalAlone() {
+	silence := e.pace.broken(during)
+	if !silence && during <= longestPace && !e.byTotalAlone() {
 		used = float32(e.Power+power) / 2 * hours(during)
 		if e.Drawn.Step == 0 && e.Supplied.Step == 0 && !e.totals.wild && abs(float32(power-e.Power)) > abs(float32(power+e.Power))/2 {
 			used = 0 // it may have switched at either end, so a counter that stands still proves nothing
 		}
 	}
 	before := e.Drawn.shown - e.Supplied.shown
-	counts := e.Drawn.read(r.Drawn, max(used, 0), during, rating.Most, e.totals.wild)
+	counts := e.Drawn.read(r.Drawn, max(used, 0), during, silence, rating.Most, e.totals.wild)
 	if rating.Supplies {
-		counts = e.Supplied.read(r.Supplied, max(-used, 0), during, rating.Most, e.totals.wild) && counts
+		counts = e.Supplied.read(r.Supplied, max(-used, 0), during, silence, rating.Most, e.totals.wild) && counts
 	}
 	e.totals.add(!counts)
 
@@ -131,12 +153,13 @@ func (e *Energy) Read(r *protocol.Report, during protocol.Millis, rating Rating)
 		e.watchLag(mean, counted, during, rating)
 		e.watchPauses(mean, rating.idle(), counted, during, counted >= 0 && counted <= LargestStep(rating.Most) && possible)
 	}
-	fine := counts && !e.totals.wild && e.Drawn.Step == 0 && e.Supplied.Step == 0 && during > 0 && during <= longestStep
-	// A battery follows its home's load, which does leap about.
-	leaps := !rating.Supplies && abs(float32(r.Power)-float32(was)) > rating.Most/4
+	fine := counts && !e.totals.wild && e.Drawn.Step == 0 && e.Supplied.Step == 0 && during > 0
+	// A battery follows its home's load, which does leap about. So does any heater, between reports that are minutes apart.
+	brief := during <= longestStep
+	leaps := brief && !rating.Supplies && abs(float32(r.Power)-float32(was)) > rating.Most/4
 	const slack, rounding = 0.5, 2 // of the energy; watt-hours
 	claimed := (float32(r.Power) + float32(was)) / 2 * hours(during)
-	disagrees := fine && counted != 0 && abs(counted-claimed) > slack*abs(counted)+rounding
+	disagrees := brief && fine && counted != 0 && abs(counted-claimed) > slack*abs(counted)+rounding
 	if !possible || r.Power != 0 || was != 0 || counted != 0 {
 		e.watts.add(!possible || leaps || disagrees)
 	}
@@ -212,11 +235,11 @@ func (e *Energy) Adrift() bool {
 }
 
 // read takes what the counter shows, and the energy that the watts have claimed since the last time. It reports whether the rise was possible.
-func (c *Counter) read(shown protocol.WattHours, used float32, during protocol.Millis, most float32, wild bool) bool {
+func (c *Counter) read(shown protocol.WattHours, used float32, during protocol.Millis, silence bool, most float32, wild bool) bool {
 	rise := shown - c.shown
 	possible := rise >= 0 && PossibleEnergy(max(rise-protocol.WattHours(2*max(c.Step, c.ahead)), 0), protocol.Watts(most), during)
 	adrift := c.adrift > 0
-	if c.adrift = max(c.adrift-during, 0); during > longestStep {
+	if c.adrift = max(c.adrift-during, 0); silence {
 		c.loseTrack(most)
 	} else if rise != 0 {
 		c.adrift = 0
@@ -233,7 +256,7 @@ func (c *Counter) read(shown protocol.WattHours, used float32, during protocol.M
 		if c.ahead += used; c.ahead > fineStep+used {
 			c.Step = max(c.Step, c.ahead)
 		}
-	case during > longestStep:
+	case silence || during > longestPace:
 		c.ahead = 0
 	case adrift:
 		c.ahead = 0 // this rise says nothing of its step
