@@ -78,11 +78,11 @@ func (r *run) startHomes(ctx context.Context, running *sync.WaitGroup) error {
 			log.DrawnWh, log.TwinWh = map[protocol.Minute]float64{}, map[protocol.Minute]float64{}
 			h := &home{run: r, number: int64(i*homesPerTransformer + j), log: log, random: r.random(log.ID), now: r.clock.now()}
 			h.street, h.habits = behind, r.habitsOf(log)
-			h.house, h.moment = newHouse(h.random, h.habits), h.habits.at(h.now)
+			h.house, h.moment = newHouse(h.random, h.habits, h.now), h.habits.at(h.now)
 			h.house.plugged = h.moment.car != visit{} // and full
 			h.twins = []house{h.house}
 			for r.winter && len(h.twins) < audit.Twins {
-				twin := newHouse(h.random, h.habits)
+				twin := newHouse(h.random, h.habits, h.now)
 				twin.plugged = h.house.plugged
 				h.twins = append(h.twins, twin)
 			}

@@ -39,9 +39,9 @@ type supply struct{ heat, tank, car protocol.Watts }
 
 func (s supply) total() protocol.Watts { return s.heat + s.tank + s.car }
 
-// newHouse starts at a random point of its thermostats' cycles.
-func newHouse(random *rand.Rand, habits habits) house {
-	duty := lossKWPerC * (setpointC - steadyOutdoorC) / (efficiency * heatPump.Rated.KW())
+// newHouse starts at a random point of the cycles that its thermostats have in the weather of the moment.
+func newHouse(random *rand.Rand, habits habits, now time.Time) house {
+	duty := lossKWPerC * (setpointC - habits.outdoorC(now)) / (efficiency * heatPump.Rated.KW())
 	h := house{indoorC: setpointC + deadbandC*(random.Float64()-0.5), heating: random.Float64() < duty, tankWh: float64(tank.Capacity)}
 	if habits.tank {
 		h.tankWh -= random.Float64() * float64(tank.Deadband)

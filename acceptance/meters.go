@@ -36,7 +36,7 @@ func (r *run) importHistory(ctx context.Context) error {
 		var loadKW [historyHours]float64
 		for _, home := range t.Homes {
 			habits := r.habitsOf(home)
-			past := newHouse(random, habits)
+			past := newHouse(random, habits, first)
 			for hour := range historyHours {
 				kw, otherKW, indoorC := past.liveAnHour(habits, first.Add(time.Duration(hour)*time.Hour))
 				devices.row("%s,%s,%.3f,%.2f", home.Devices[0].ID, end(hour), kw[audit.Heater], indoorC)
