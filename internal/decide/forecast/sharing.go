@@ -19,6 +19,8 @@ const (
 	apartMinutes = 4
 	// otherRoom is more, than one thermostat's reading differs between two units' reports.
 	otherRoom protocol.CentiC = 25
+	// otherRoomMinutes is longer than one unit's reports can trail another's, when a coarse reading takes a step.
+	otherRoomMinutes = 10
 	// mostHeads is the most indoor units that one outdoor unit serves.
 	mostHeads = 8
 )
@@ -31,11 +33,14 @@ type sharing struct {
 	second secondDraw `wire:"4,since6"`
 	// proven says that the two cannot be units on one thermostat: they have read different rooms, or one's watts were not its own.
 	proven bool `wire:"720,since7"`
+	// lasted says that the proof outlasted any delay. Below level 8, one step of a coarse reading could pass for it.
+	lasted bool `wire:"8750,since8"`
 
-	level               float32         `wire:"-"` // at which they last agreed
-	switched            float32         `wire:"-"` // the watts by which they then changed
-	switchedAt          protocol.Minute `wire:"-"`
-	apartFor, echoedFor protocol.Minute `wire:"-"`
+	level                float32         `wire:"-"` // at which they last agreed
+	switched             float32         `wire:"-"` // the watts by which they then changed
+	switchedAt           protocol.Minute `wire:"-"`
+	apartFor, echoedFor  protocol.Minute `wire:"-"`
+	warmerFor, coolerFor protocol.Minute `wire:"-"`
 }
 
 // findSplits lists the heat pumps of each home that has several.
@@ -175,7 +180,10 @@ func (d *device) watchSharing(now protocol.Instant, earlier []*device, plans []*
 	}
 	if other := earlier[j]; !mute && !d.silent(now) && !other.silent(now) {
 		same := agrees(other)
-		s.proven = s.proven || max(d.indoor-other.indoor, other.indoor-d.indoor) > otherRoom
+		if max(count(&s.warmerFor, d.indoor-other.indoor > otherRoom), count(&s.coolerFor, other.indoor-d.indoor > otherRoom)) >= otherRoomMinutes {
+			s.proven, s.lasted = true, true
+		}
+		s.proven = s.proven && (s.lasted || !d.thermometer.Coarse())
 		s.weighSwitch(&d.transformer.unreported, now.Minute()-1)
 		if same && max(power-s.level, s.level-power) > max(power, s.level)/4 && !d.off(max(power, s.level)) {
 			// Two units on one thermostat switch together too. They give one room's reading, and may each give just their nameplate.
@@ -188,7 +196,7 @@ func (d *device) watchSharing(now protocol.Instant, earlier []*device, plans []*
 		oneHeld := (d.mayDraw(plans[len(earlier)]) == 0) != (other.mayDraw(plans[j]) == 0)
 		oneWarmed := d.lateness.heatsElsewhere() && other.seenWarming() || other.lateness.heatsElsewhere() && d.seenWarming()
 		if count(&s.echoedFor, same && !d.off(power) && ((oneHeld || oneWarmed) && d.energy.Counted() || power > overstated*d.nameplate.Most())) >= apartMinutes {
-			s.alike, s.second, s.proven = alikeChanges, secondDraw{}, true
+			s.alike, s.second, s.proven, s.lasted = alikeChanges, secondDraw{}, true, true
 		}
 		if count(&s.apartFor, !same) >= apartMinutes {
 			if s.alike = 0; !s.second.shown() {

@@ -4495,6 +4495,11 @@ func (m *sharing) WriteWire(w *wire.Writer) {
 			w.Bool(720, bool(m.proven))
 		}
 	}
+	if w.Has(8) {
+		if m.lasted {
+			w.Bool(8750, bool(m.lasted))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4513,6 +4518,8 @@ func (m *sharing) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 720:
 			wire.ReadBool(r, &m.proven)
+		case 8750:
+			wire.ReadBool(r, &m.lasted)
 		default:
 			r.Skip()
 		}
@@ -4526,6 +4533,7 @@ func (m *sharing) ClearWire() {
 	wire.Zero(&m.mute)
 	m.second.ClearWire()
 	wire.Zero(&m.proven)
+	wire.Zero(&m.lasted)
 }
 
 // WriteWire is for package wire.

@@ -11,8 +11,9 @@ import (
 )
 
 // twinnedRig has homes with two heat pumps on one thermostat, and no meter on their transformer. The units either have
-// a meter each, or both report their sum. The nameplates are a little above what they report.
-func twinnedRig(t *testing.T, oneMeter bool) *rig {
+// a meter each, or both report their sum. The nameplates are a little above what they report. A coarse thermostat reads in
+// half degrees, and the second unit has its reading a minute late.
+func twinnedRig(t *testing.T, oneMeter, coarse bool) *rig {
 	plate := pump + 100
 	if oneMeter {
 		plate += pump
@@ -26,8 +27,12 @@ func twinnedRig(t *testing.T, oneMeter bool) *rig {
 	for i, h := range r.homes[:oddDevices] {
 		other := r.homes[i^1]
 		h.indoor, h.heater.Thermostat = r.homes[i&^1].indoor, r.homes[i&^1].heater.Thermostat
+		var readings []protocol.CentiC
 		h.misreport = func(report *protocol.Report) {
-			report.Indoor = protocol.CentiC(50 * (h.indoor + other.indoor))
+			if report.Indoor = protocol.CentiC(50 * (h.indoor + other.indoor)); coarse {
+				readings = append(readings, (report.Indoor+25)/50*50)
+				report.Indoor = readings[max(len(readings)-1-i%2*int(protocol.OneMinute/tick), 0)]
+			}
 			if oneMeter {
 				report.Power, report.Drawn = h.power+other.power, protocol.WattHours(h.drawn+other.drawn)
 			}
@@ -38,8 +43,8 @@ func twinnedRig(t *testing.T, oneMeter bool) *rig {
 
 func TestHeatPumpsThatMayHaveAMeterEachAreHeldForTheDifference(t *testing.T) {
 	short.Skip(t)
-	for _, oneMeter := range []bool{false, true} {
-		r := twinnedRig(t, oneMeter)
+	for _, c := range []struct{ oneMeter, coarse bool }{{false, false}, {true, false}, {false, true}} {
+		r := twinnedRig(t, c.oneMeter, c.coarse)
 		r.run(16 * 60)
 		r.admit(1, 10, 60, 6000)
 		for _, wait := range []int{75, 13 * 60} {
@@ -53,11 +58,11 @@ func TestHeatPumpsThatMayHaveAMeterEachAreHeldForTheDifference(t *testing.T) {
 				}
 			}
 			ruled := paid
-			if !oneMeter {
+			if !c.oneMeter {
 				ruled += held
 			}
 			if math.Abs(ruled/single-1) > 0.2 {
-				t.Errorf("one meter: %t. With the true answer each unit is paid %.2f kWh, of which %.2f was held, and other homes %.2f", oneMeter, ruled, held, single)
+				t.Errorf("%+v: with the true answer each unit is paid %.2f kWh, of which %.2f was held, and other homes %.2f", c, ruled, held, single)
 			}
 		}
 	}
