@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -214,5 +215,23 @@ func TestACutThatAWrongTimeSkippedIsStillHeldInTheRecord(t *testing.T) {
 	}
 	if math.Abs(ifMade-6) > 0.01 {
 		t.Errorf("a ruling pays %.2f kWh, for a promise of 6", ifMade)
+	}
+}
+
+func TestAShedOnAWrongTimeHoldsOnlyWhatAnEventLeavesOfItsHomes(t *testing.T) {
+	r := newRig(t, 1, 10)
+	r.run(60)
+	r.admit(1, 10, 60, 600)
+	r.run(10)
+	r.admit(2, 3, 57, 3000, func(o *shard.Order) { o.Shed = "t0" })
+	r.run(5)
+	r.restartWrongBy(180 * protocol.OneMinute)
+	r.run(25)
+	r.restartWrongBy(0)
+	r.run(80)
+	_, event := r.heldForTime(1)
+	_, shed := r.heldForTime(2)
+	if baseline := 10 * meanKW; event < 5 || math.Abs(event+shed-baseline) > 0.15*baseline {
+		t.Errorf("%.1f and %.1f kWh are held, of homes that draw %.1f", event, shed, baseline)
 	}
 }

@@ -78,45 +78,93 @@ func (s *sheet) noteClocks(ahead protocol.Minute) {
 	}
 }
 
-// holdAsPromised replaces a draft's figures of the cut with its promise, and holds all of that. The devices that served share it by their ratings.
+// promise is what an event's devices are taken to have given. Those that served share it by their ratings.
+type promise struct {
+	*account
+	rows          func(*entry) *row
+	rated, normal float64
+}
+
+func (s *sheet) promiseOf(a *account, rows func(*entry) *row) promise {
+	p := promise{account: a, rows: rows}
+	for _, e := range s.entries {
+		if p.rests(e) {
+			p.rated, p.normal = p.rated+float64(e.rated), p.normal+float64(e.normal)
+		}
+	}
+	return p
+}
+
+// rests reports whether a device has a share.
+func (p *promise) rests(e *entry) bool {
+	r := p.rows(e)
+	return r != nil && r.served && !r.freed && !r.excused && !r.late && e.rated > 0
+}
+
+// in returns the watts of one that has, in a minute of the cut. A shed's are all of its draw.
+func (p *promise) in(e *entry, m protocol.Minute) float64 {
+	if p.Shed {
+		return p.normal * float64(e.rated) / p.rated
+	}
+	return float64(p.Admitted) * float64(p.promisedIn(m)) * float64(e.rated) / p.rated
+}
+
+// ahead returns the promises that come before a shed's, which has only what they leave.
+func (s *sheet) ahead(shed *account) (promises []promise) {
+	for _, a := range s.accounts {
+		if shed.Shed && (!a.Shed || a.ID < shed.ID) && !a.Void && a.Start < shed.End && shed.Start < a.End {
+			promises = append(promises, s.promiseOf(a, func(e *entry) *row { return e.findRow(a.ID) }))
+		}
+	}
+	return promises
+}
+
+// holdAsPromised replaces a draft's figures of the cut with its promise, and holds all of that.
 func (s *sheet) holdAsPromised(d *draft, until protocol.Instant) {
 	a := d.account
-	served := func(r *row) bool { return r.served && !r.freed && !r.excused && !r.late }
-	var rated, normal float64
+	own, ahead := s.promiseOf(a, func(e *entry) *row { return d.row(e, a.ID) }), s.ahead(a)
+	minutes := make([]float64, max(min(a.End, until.Minute())-a.Start, 0))
+	blocks := map[*transformerTotals][]float64{}
 	for _, e := range s.entries {
-		if r := d.row(e, a.ID); r != nil && served(r) {
-			rated, normal = rated+float64(e.rated), normal+float64(e.normal)
+		found := d.row(e, a.ID)
+		if found == nil {
+			continue
 		}
-	}
-	peak := float64(a.Admitted)
-	if a.Shed || rated == 0 {
-		peak = normal
-	}
-	var whole float64
-	blocks := make([]float64, (a.End-a.Start-1)/forecast.BlockMinutes+1)
-	for i := range min(a.End, until.Minute()) - a.Start {
-		promised := peak * float64(a.promisedIn(a.Start+i))
-		grown(&a.minutes, int(i)).hold(promised)
-		whole, blocks[i/forecast.BlockMinutes] = whole+promised, blocks[i/forecast.BlockMinutes]+promised
-	}
-	shares := map[*transformerTotals]float64{}
-	for _, e := range s.entries {
-		if found := d.row(e, a.ID); found != nil {
-			r, share := *found, 0.0
-			if served(&r) && rated > 0 {
-				share, r.gave, r.defied, r.distrusted, r.unproven = float64(e.rated)/rated, true, false, false, false
+		r, t, whole := *found, a.totalsOf(e.transformer), 0.0
+		if own.rests(e) {
+			r.gave, r.defied, r.distrusted, r.unproven = true, false, false, false
+			if blocks[t] == nil {
+				blocks[t] = make([]float64, len(minutes)/int(forecast.BlockMinutes)+1)
 			}
-			r.held, r.elsewhere, r.basis, r.estimated = float32(share*whole), 0, byEstimate, true
-			r.baseline = max(r.baseline, r.held)
-			r.actual = r.baseline - r.held
-			d.rows[e] = &r
-			shares[a.totalsOf(e.transformer)] += share
+			for i := range minutes {
+				m := a.Start + protocol.Minute(i)
+				watts := own.in(e, m)
+				for _, other := range ahead {
+					if other.cuts(m) && other.rests(e) {
+						watts = max(watts-other.in(e, m), 0)
+					}
+				}
+				whole, minutes[i] = whole+watts, minutes[i]+watts
+				blocks[t][i/int(forecast.BlockMinutes)] += watts
+			}
 		}
+		r.held, r.elsewhere, r.basis, r.estimated = float32(whole), 0, byEstimate, true
+		r.baseline = max(r.baseline, r.held)
+		r.actual = r.baseline - r.held
+		d.rows[e] = &r
+	}
+	for i, watts := range minutes {
+		grown(&a.minutes, i).hold(watts)
 	}
 	for _, t := range a.transformers {
-		t.cut, t.held = shares[t]*whole, shares[t]*whole
-		for i, promised := range blocks {
-			grown(&t.blocks, i).hold(shares[t] * promised)
+		t.cut, t.held = 0, 0
+		for i := range int((a.End-a.Start-1)/forecast.BlockMinutes + 1) {
+			var promised float64
+			if i < len(blocks[t]) {
+				promised = blocks[t][i]
+			}
+			grown(&t.blocks, i).hold(promised)
+			t.cut, t.held = t.cut+promised, t.held+promised
 		}
 	}
 }
