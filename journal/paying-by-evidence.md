@@ -50,7 +50,9 @@ Odds of e^8 take a day or more for a relay that seldom switches, and about half 
 | Hold every relay that its meter has yet to bear out | Not built. A quarter of the sound ones were not borne out, and none is on a transformer with no meter |
 | **Where gas has been found, hold each relay whose odds lean against it** | Chosen. On seeds 1 to 6, gas homes are paid 0, 0, 0, 0, 5 and 3 kWh, where they were paid 21 to 29. Sound homes wait for a ruling on 5 to 14 kWh of about 100 |
 
-The report still counts what is held, since a ruling by home has no one share to give it. So a holdout's factor counts those kWh too, or other homes would be paid them.
+A row that has been held stays so, since a relay that goes back to its heat pump is soon borne out. With any lean at all, that held 24 kWh of the sound homes' 102 on seed 1. From e^1 it holds 7, and the gas homes are still paid nothing.
+
+From level 8 the report leaves out what is held. A ruling by home has no one share to give it, so those kWh stay out.
 
 ## With a holdout
 

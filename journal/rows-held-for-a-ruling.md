@@ -20,7 +20,7 @@ A row keeps both figures: its credit with either answer. The control group keeps
 | Close the event without its held rows, and pay them in a later statement | Not built. An event would be in two statements, and after a season's last there is no later one |
 | Let a ruling be changed until the book is closed | Not built. An event outside a programme is never closed, so its rows could never be called final. Closing would also have raced with the change |
 | **Hold the event's book until every held row has a ruling, which stands for good** | Chosen. The command shows the figure first, and is refused if that has moved |
-| Hold every row that rests on a lost plan | Too much: a plan that comes back and names the event proves the cut, and the backup or the promise sizes it |
+| Hold every row that rests on a lost plan | Too much: a plan that comes back and names the event proves the cut, and the rooms often [bear out its depth](#how-deep-it-was) |
 
 A doubt is one entry in `schema.Questions`, and one case in `row.stake` that says what it puts at stake.
 
@@ -37,6 +37,29 @@ Ten of twenty homes are silent at the call and at the backup, and then join. The
 We expected the total to size the cut. It does only from below: once a home has caught up under plans that were lost too, its total lacks nothing. House meters can size it, since they have the hours, so a ruling uses them where their error allows.
 
 What is left: the homes that the backup had booked are paid as it planned them, though those that joined relieved them. In the first two columns that is 18 and 20 kWh for 14.8.
+
+## How deep it was
+
+We took the backup's plan to size a cut that a later plan proves. But a lower target changes the depth and not the end, and homes that gave 40 kWh were paid for 124.
+
+| Option | Result |
+|---|---|
+| Hold every minute that no plan in hand covers | Not kept. Plans are made afresh so often that nearly every restore over a cut would need a ruling |
+| Pay what each home's total lacks, and hold the rest | Not built. A total's error grows with the gap, and one of 14 hours hides a cut of two. One home's luck would be paid whenever it was good |
+| Compare a feeder's rooms with what the stand-in would have left them lacking | Tried. The turns after the cut were lost too, and two runs of one unchanged cut should have lacked 2 and 15 kWh where they lacked over 40 |
+| **Require the rooms to lack most of the claim** | Chosen: 85% as the cut ends, and half from 30 minutes later. They are read at the return, however long the gap |
+
+These kWh are of the minutes in doubt:
+
+| Case | Claimed | Rooms lack | Verdict |
+|---|---|---|---|
+| Lowered to a fifth, and restored an hour after the cut | 124 | 28 | Held |
+| Lowered to a half, an hour after | 35 | 5 | Held |
+| The same, half an hour after, when the homes had given 28 | 32 | 18 | Paid |
+| Unchanged, half an hour after | 66 | 41 | Paid |
+| Unchanged, hours after | 22 | -2 | Held |
+
+We also hoped to find a lost raise, by rooms that are too cold. Those lacked 0.8 to 1.4 times the claim, and an unchanged cut's up to 1.0. So only a large one is found, or one that other homes joined for.
 
 ## Two meters or one
 

@@ -45,7 +45,7 @@ var Questions = []Question{
 	{DoubtLostPlans, "A restore lost these homes' plans. Was the cut made, or had it been cancelled or moved?", AnswerMade, AnswerCancelled, false},
 	{DoubtWrongTime, "The servers and most devices disagreed on the time, so nothing measured this cut. Was it made?", AnswerMade, AnswerCancelled, false},
 	{DoubtTwinMeters, "Heat pumps in each of these homes report the same room and the same watts. Has each its own meter, or do they share one?", AnswerTwoMeters, AnswerOneMeter, true},
-	{DoubtDualFuel, "Neighbours burnt gas while they reported power, and the transformers' meters speak against these homes too. Were they on electric heat, or on gas?", AnswerElectric, AnswerGas, true},
+	{DoubtDualFuel, "These homes' heaters, or their transformers' meters, suggest that they drew no power for heat around the cut. Were they on electric heat, or on gas?", AnswerElectric, AnswerGas, true},
 }
 
 // Question returns the first that an answer is to, and whether there is one.

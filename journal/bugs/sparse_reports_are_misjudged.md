@@ -1,8 +1,9 @@
-# Sound devices that report only every few minutes are misjudged
+# Sound devices that report only every few minutes were misjudged
 
-- **Status:** open
-- **Found by:** [the outside check](../checking-from-outside.md#on-the-final-code), with `-winter`. A gateway takes one packet a second, so at that speed devices report every 3¾ minutes, where the protocol asks for 10 seconds
-- **How it shows:** In each of two runs of seed 104, one sound device was named `coarse_counter`. Its feeder's rows were still provisional 24 hours after the cut, though every device had been reporting, so no statement could be issued. In those runs 208 and 160 of 4,019 devices, which all kept their caps, ended set aside as `ignores_plans`. Such a device earns nothing, and is not counted on.
-- **Cause:** `Counter.read` sets a coarse total adrift after each gap of over 150 s, and only a rise within a shorter gap ends that. The device's energy is then never booked, and its feeder waits for as long as for a silent one. The second part was not traced. Probably one reading stands for so long that a single lost report makes the eight minutes over a cap.
-- **Fix:** None was tried. A total that was adrift and has since risen has shown what the earlier silence used, so it could be booked that far.
-- **Test:** `TestACoarseTotalThatIsReportedEveryFourMinutesStillStaysAdrift` in internal/decide/intake, which is expected to fail. The second part has none
+- **Status:** fixed
+- **Found by:** [the outside check](../checking-from-outside.md#on-the-final-code), with `-winter`. At that speed devices report every 3¾ minutes, where the protocol asks for 10 seconds
+- **How it showed:** In two runs, 208 and 160 of 4,019 devices that kept their caps were set aside as `ignores_plans`, and earned nothing. One more was named `coarse_counter`, and its feeder's rows were still provisional after 24 hours, so no statement could be issued.
+- **Cause:** Each switch between two reports counted as a leap of the watts, however far apart those were. The watts were then disbelieved, and only a total within 150 s could replace them, so they stood at their last value under every cap. And each gap of over 150 s set a coarse total adrift again, so its energy was never booked.
+- **Fix:** Watts leap only between reports that are close together, and a total replaces them over any gap. A gap like the one before it is the device's pace, and no silence.
+- **Cost:** A device that reports seldom is never named `wild_power` for its leaps. It is paid by its total in any case.
+- **Test:** `TestSwitchesBetweenSeldomReportsAreNotWildWatts`, `TestWattsThatAreNotBelievedFollowATotalThatIsReportedSeldom` and `TestACoarseTotalThatIsReportedSeldomDoesNotStayAdrift` in internal/decide/intake

@@ -103,6 +103,8 @@ const (
 	mostOdds = 2.5
 	// The odds stay between soundOdds and mostBeliedOdds, so that a heater which changes is found.
 	soundOdds, beliedOdds, undrawnOdds, mostBeliedOdds = -3, 3.5, 8, 12
+	// Sound heaters often come this far, by one neighbour's kettle.
+	leaningOdds = 1
 	// usualOdds are those of any heater, before its meter is asked.
 	usualOdds = -2
 )

@@ -102,12 +102,11 @@ func TestAHeaterThatComesBackFromGasIsNotCleared(t *testing.T) {
 				sample := s.sample(grid.Slot(i))
 				if void[i] = void[i] || sample.StoppedAt != 0 && sample.StoppedAt <= start; void[i] {
 					namedFor[i]++
-					cleared[i] = cleared[i] || sample.Cleared
+					cleared[i] = cleared[i] || sample.Cleared && !sample.Lagged // which holds its row
 				}
 			}
 		}
-		// The last case is expected to fail: see journal/bugs/heater_back_from_gas_is_paid.md.
-		if passesForLate := c.back == 2; void == [20]bool{} || cleared != [20]bool{} != passesForLate {
+		if void == [20]bool{} || cleared != [20]bool{} {
 			t.Errorf("%+v: void rows are %v, and cleared ones %v", c, void, cleared)
 		}
 	}

@@ -86,6 +86,8 @@ type Sample struct {
 	BorneOutAt       protocol.Minute
 	// MayBurnGas means that it is a relay whose figures are prompt, and that meter has missed more of them than it has shown.
 	MayBurnGas bool
+	// Lagged means that it seemed to have stopped, and then drew. Its figures may be late, or it may have come back from gas.
+	Lagged bool
 	// Thaw is its last, or nil.
 	Thaw *Thaw
 	// HousesRead is how far its transformer's house meters have been read, or zero.
@@ -281,7 +283,8 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 		sample.Normal, sample.Luck, sample.Phase, sample.Need = share*sample.Normal, share*sample.Luck, share*sample.Phase, share*sample.Need
 	}
 	sample.Figures, sample.StandIn, sample.BorneOutAt, sample.Thaw = d.figures(), d.ownFigures(), d.bearing.since, d.still.thaw
-	sample.MayBurnGas = d.bearing.odds > 0 && !d.bearing.slow && d.ownFigures() == Measured && d.relay()
+	sample.MayBurnGas = d.bearing.odds > leaningOdds && !d.bearing.slow && d.ownFigures() == Measured && d.relay()
+	sample.Lagged = d.conduct.laggedAt != 0 && !tardy
 	sample.UnprovenAt, sample.Cleared = d.unprovenAt(), !sample.Defiant && (d.inferred() || d.energy.Late() || d.conduct.besideAt != 0 || tardy || sample.Figures == Unmeasured)
 	if sample.TimedSince = 0; sample.Waits {
 		sample.TimedSince = d.appliance.car.timedSince()

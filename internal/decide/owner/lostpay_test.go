@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -95,8 +96,10 @@ func TestPlansThatHaveEndedTellACancelledCutFromARealOne(t *testing.T) {
 		for _, made := range []protocol.Minute{0, 120} {
 			r := newRig(t, 1, 20)
 			r.setLimit(limit)
-			if gave, paid := r.payAfterALateRestore(made); paid > gave || paid < gave*2/3 || made > 0 && gave < 30 {
-				t.Errorf("under %d W, a cut of %d minutes gave %.1f kWh, and %.1f is paid for", limit, made, gave, paid)
+			// Hours later, only a plan that covers the whole cut shows how deep it was.
+			gave, paid := r.payAfterALateRestore(made)
+			if paid += r.heldKWh(); paid > gave || paid < gave*2/3 || made > 0 && gave < 30 {
+				t.Errorf("under %d W, a cut of %d minutes gave %.1f kWh, and %.1f is paid for or held", limit, made, gave, paid)
 			}
 		}
 	}
@@ -233,7 +236,7 @@ func TestCancellingAgainAfterALateRestoreVoidsOnlyACutThatNoPlanShows(t *testing
 	})
 }
 
-func TestACutWhosePlansCameAfterTheBackupIsPaid(t *testing.T) {
+func TestACutWhosePlansCameAfterTheBackupIsPaidOrHeld(t *testing.T) {
 	short.Skip(t)
 	withEitherDevice(t, func(t *testing.T, forgetful bool) {
 		for _, after := range []int{30, 600} {
@@ -246,7 +249,7 @@ func TestACutWhosePlansCameAfterTheBackupIsPaid(t *testing.T) {
 			gave, promised := r.settledKWh(), 2*float64(r.state.Event(1).Promised(0).At(order.Start))/1000
 			restore()
 			paid := r.settledKWh()
-			if forgetful && after == 600 { // their plans have ended, so it takes a ruling
+			if forgetful && after == 600 || after == 30 { // their plans have ended, or their rooms have caught up, so it takes a ruling
 				paid += r.heldKWh()
 			}
 			if promised < 30 || paid < 0.9*promised || paid > gave {
@@ -279,4 +282,41 @@ func TestACutIsPaidIfTheRestoredClusterIsSlowToAskForPlans(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestATargetThatMovedAfterTheBackupIsPaidAsMadeOrHeld(t *testing.T) {
+	short.Skip(t)
+	for _, c := range []struct {
+		ask      protocol.Watts
+		targetKW float64 // zero leaves it alone
+	}{{1200, 0}, {1200, 4}, {1200, 12}, {300, 24}} {
+		for _, after := range []int{-30, 10, 30, 60, 180} {
+			t.Run(fmt.Sprintf("%v, restored at %d", c, after), func(t *testing.T) {
+				t.Parallel()
+				r := newPayRig(t, false)
+				r.run(60)
+				r.admit(1, 10, 120, c.ask)
+				r.run(15)
+				restore := r.backUp()
+				if r.run(3); c.targetKW != 0 {
+					r.retarget(1, c.targetKW)
+				}
+				r.run(112 + after)
+				paidBefore := r.settledKWh()
+				restore()
+				paid, held := r.settledKWh(), r.heldKWh()
+				report := r.view(owner.Query{Reduction: &owner.ReductionQuery{Event: 1}}).Reduction
+				t.Logf("%.1f kWh before; %.1f paid and %.1f held; the report gives %.1f and holds %.1f", paidBefore, paid, held, report.CutKWh, report.HeldKWh)
+				if after < 0 { // the cut has gone on since
+					paidBefore += 4
+				}
+				if paid > 1.2*paidBefore+2 || paid < 0.7*paidBefore && held < 1 || report.CutKWh > paid+2 {
+					t.Error("the pay or the report is wrong")
+				}
+				if c.targetKW == 0 && after <= 10 && held > 0 {
+					t.Error("the totals and the rooms bear this cut out, so it needs no ruling")
+				}
+			})
+		}
+	}
 }

@@ -32,6 +32,7 @@ type account struct {
 	confirmed   protocol.Minute `wire:"-"`
 	uncommitted bool            `wire:"-"`
 	offered     offered         `wire:"-"`
+	gas         bool            `wire:"-"` // some of its relays have been found to burn it
 	bystanders  bystanders      `wire:"1460,since6"`
 	// weighed has the checksums of the saves from before leaps that it follows on from, or has been weighed against.
 	weighed []uint32 `wire:"740,since7"`
@@ -246,8 +247,8 @@ func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certa
 		if c == unconfirmed {
 			sum.unconfirmed = sum.reduction()
 		}
-		if t.event.Holds && p.doubts(t.event.ID, m) {
-			sum.held, sum.unconfirmed = sum.reduction(), 0
+		if t.event.Holds && len(p.doubted) > 0 {
+			p.doubt(t.event.ID, m, &sum)
 		}
 		t.add(m, sum, p.entry.row(t.event.ID), c)
 	}

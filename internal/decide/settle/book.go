@@ -267,7 +267,9 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 	s.byHome = nil
 	p, opening, loads := poster{sheet: s}, s.opening(), make([]loadSum, len(s.accounts))
 	for _, a := range s.accounts {
-		a.confirmed = s.through
+		if a.confirmed = s.through; !a.final && s.through > a.Start {
+			_, a.gas = s.undrawn(a)
+		}
 		if absence := s.through - max(since, a.until()); absence > briefAbsence && !a.final {
 			a.missed += absence
 		}

@@ -106,9 +106,11 @@ func (e *entry) hear(facts *Facts) {
 	e.sentBack = facts.SentBack
 }
 
+// behind is the minutes that booking may trail a device which is in touch.
+const behind = 5
+
 // lostPlans reports whether it has had plans, since it was booked, that a restore has lost.
 func (e *entry) lostPlans() bool {
-	const behind = 5 // minutes that booking may trail a device which is in touch
 	return e.at.Minute()+behind < e.lostUntil
 }
 
@@ -172,7 +174,7 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 	if e.unsure {
 		e.lostUntil = max(e.lostUntil, sample.At.Minute())
 	}
-	g := gap{entry: e, sample: sample, until: sample.At}
+	g := gap{entry: e, sample: sample, until: sample.At, measured: measured}
 	// Over a long gap, only its plans can say that it was left alone throughout.
 	from, until := e.at.Minute()-forecast.SettleMinutes, sample.At.Minute()+1
 	alone := !Restrains(held(e.slot), from, until) && !Restrains(e.earlier, from, until) && e.sent == nil && !e.lostPlans()

@@ -71,7 +71,8 @@ func (r *row) watchFigures(a *account, sample *forecast.Sample, plan *protocol.P
 	if now > a.until() || r.figures == forecast.Undrawn {
 		return
 	}
-	if r.figures, r.mayBurnGas = sample.Figures, sample.MayBurnGas; sample.BorneOutAt > a.End {
+	r.mayBurnGas = sample.MayBurnGas || r.mayBurnGas && a.gas
+	if r.figures = sample.Figures; sample.BorneOutAt > a.End {
 		r.figures = min(r.figures, sample.StandIn)
 	}
 }
@@ -131,6 +132,7 @@ func (s *sheet) weigh(d *draft, until protocol.Instant) {
 		s.holdAsPromised(d, until)
 		return
 	}
+	w.holdUnsized()
 	gas := w.findGas()
 	metered := w.meteredHomes()
 	for _, e := range s.entries {
@@ -145,46 +147,7 @@ func (s *sheet) weigh(d *draft, until protocol.Instant) {
 			w.bound(e, *r)
 		}
 	}
-	if gas {
-		w.doubtFuel(metered)
-	}
-}
-
-// findGas reports whether relays here have burnt gas. A few whose draw no transformer has carried are taken to be behind other transformers.
-func (w *weighing) findGas() bool {
-	const mostMisplaced = 0.08
-	var heaters float32
-	var undrawn []*entry
-	for _, e := range w.sheet.entries {
-		if r := e.findRow(w.account.ID); r != nil && e.kind.Traits().Warms {
-			if heaters++; r.figures == forecast.Undrawn {
-				undrawn = append(undrawn, e)
-			}
-		}
-	}
-	if len(undrawn) >= fewestInClass && float32(len(undrawn)) > mostMisplaced*heaters {
-		return true
-	}
-	for _, e := range undrawn {
-		r := *w.row(e, w.account.ID)
-		r.figures = forecast.Unmeasured
-		w.rows[e] = &r
-	}
-	return false
-}
-
-// doubtFuel holds the rows of the other relays that a meter speaks against. One that seldom switches takes days to be found beyond doubt.
-func (w *weighing) doubtFuel(metered []meteredHome) {
-	read := make(map[string]bool, len(metered))
-	for _, h := range metered {
-		read[h.meter.home] = true
-	}
-	for _, e := range w.sheet.entries {
-		if found := w.row(e, w.account.ID); found != nil && found.mayBurnGas && found.basis != byTransformerMeter && !read[e.home] {
-			r := *found
-			r.fuelInDoubt, w.rows[e] = true, &r
-		}
-	}
+	w.doubtFuel(metered, gas)
 }
 
 // excuse gives heaters back what was taken off their watts for the switches of others. A feeder's watts are

@@ -14,6 +14,8 @@ type gap struct {
 	// own is the device's plans, and heater those of the heater in a battery's home.
 	own, heater plans
 	until       protocol.Instant
+	// measured says that its totals at both ends are known.
+	measured bool
 	// givenUp has the minutes that its last plan shows to have been taken from a cut, by a change that a restore lost.
 	givenUp commitment.Span
 	// doubted has the minutes in which its stand-in is in doubt. sizable says that only the depth is, and depth is the least that its total shows.
@@ -74,6 +76,9 @@ func (g *gap) baselines(yield func(protocol.Minute, float32) bool) {
 	if !g.sample.Mirrored { // what a mirror has beyond its normal draw is the sun's or the wind's, and lasts
 		fade = min(fade, luckLasts)
 	}
+	if g.sample.Battery && g.until.Sub(g.at) > forecast.SilentAfter {
+		usual = min(usual, g.chargedThroughout())
+	}
 	firstLuck := g.normal - course.Steady(g.at.Minute()) - usual
 	for m := g.first(); m.Start() < g.until; m++ {
 		var baseline float32
@@ -85,6 +90,15 @@ func (g *gap) baselines(yield func(protocol.Minute, float32) bool) {
 			return
 		}
 	}
+}
+
+// chargedThroughout returns the most that a battery would have drawn all through a silence. That it charges at the end says nothing of the hours before.
+func (g *gap) chargedThroughout() float32 {
+	const longestCharge = 3 * protocol.Hour
+	if g.until.Sub(g.at) > longestCharge {
+		return 0
+	}
+	return max(g.normal, 0)
 }
 
 // fill books measured energy, in watt-minutes, in the shape that was expected.

@@ -351,3 +351,17 @@ func TestAHomeThatWasLeftOutLostNoPlan(t *testing.T) {
 		t.Errorf("%.2f kWh are held", r.HeldKWh)
 	}
 }
+
+func TestABatteryThatIsChargingWhenItReturnsHadNoSuchBaselineInTheCut(t *testing.T) {
+	for _, after := range []protocol.Minute{5, 30, 240} {
+		h := newHomes()
+		h.samples = h.samples[:1]
+		b := &h.samples[0]
+		b.Battery, b.Normal, b.Swing, b.HomeLoad, b.At = true, 0, 0, 1000, start.Start()
+		h.plan.Caps, h.plan.Discharge = protocol.Schedule{}.Then(start, 0).Then(end, protocol.Free), protocol.Schedule{}.Then(start, 3000).Then(end, protocol.Free)
+		h.book.Tick(start.Start(), h.held)
+		b.At, b.Supplied, b.Drawn, b.Normal, b.Power = (end + after).Start(), 1000, 200, 3000, 3000
+		h.book.Tick(b.At, h.held)
+		near(t, fmt.Sprint("the kWh of one that returns after ", after), h.report(1).CutKWh, 1)
+	}
+}

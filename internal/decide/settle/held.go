@@ -18,10 +18,19 @@ const leastHeld = 0.0005
 type doubted struct {
 	event protocol.EventID
 	commitment.Span
+	// inDepth says that some cut was made in them, and that the rooms may yet bear out how deep.
+	inDepth bool
 }
 
-func (p *poster) doubts(event protocol.EventID, m protocol.Minute) bool {
-	return slices.ContainsFunc(p.doubted, func(d doubted) bool { return d.event == event && d.Has(m) })
+// doubt takes note of a minute's sum, if that is in doubt.
+func (p *poster) doubt(event protocol.EventID, m protocol.Minute, sum *totals) {
+	switch i := slices.IndexFunc(p.doubted, func(d doubted) bool { return d.event == event && d.Has(m) }); {
+	case i < 0:
+	case p.doubted[i].inDepth:
+		p.entry.row(event).unsized.claimed += float32(sum.reduction())
+	default:
+		sum.held, sum.unconfirmed = sum.reduction(), 0
+	}
 }
 
 // stake returns a row's doubt, if any, and the kWh that its figure falls and rises by with the two answers.
@@ -118,7 +127,7 @@ func Release(row *schema.Settlement, answer schema.Answer, share float64) {
 	row.ReductionKWh, row.HeldFor, row.HeldKWh, row.Ruling = row.ReductionKWh+paid, "", 0, answer
 }
 
-// ReleaseReport is Release for a whole report. Only a cut that may not have been made is held out of one.
+// ReleaseReport is Release for a whole report, by a ruling on whether its cut was made.
 func ReleaseReport(r *schema.Reduction, share float64) {
 	r.Points, r.Parts = slices.Clone(r.Points), slices.Clone(r.Parts)
 	for i := range r.Points {

@@ -35,12 +35,12 @@ func (a *account) amendDuring(transformer string, change totals, from, until pro
 		return
 	}
 	t, n := a.totalsOf(transformer), float64(last-first)
-	each := totals{baseline: change.baseline / n, actual: change.actual / n, elsewhere: change.elsewhere / n}
+	each := totals{baseline: change.baseline / n, actual: change.actual / n, elsewhere: change.elsewhere / n, held: change.held / n}
 	for m := first; m < last; m++ {
 		a.minutes[m].add(each)
 		grown(&t.blocks, m/int(forecast.BlockMinutes)).add(each)
 		if from < a.End {
-			t.cut += each.reduction()
+			t.cut, t.held = t.cut+each.reduction(), t.held+each.held
 		} else {
 			t.rebound -= each.reduction()
 		}

@@ -149,7 +149,7 @@ func (b *Book) Intervals(id protocol.EventID, held forecast.Held) []HomeInterval
 				if r.idle() {
 					home.BaselineWh, home.OtherEventsWh = home.CutWh, 0
 				}
-				if home.Apart.HeldKWh = float64(r.held) / perKWh; waits(e.kind) {
+				if home.Apart.HeldKWh = (float64(r.held) + r.heldForFuel(a)) / perKWh; waits(e.kind) {
 					home.Apart.AppliancesKWh, home.Apart.AppliancesBaselineKWh = home.CutWh/1000, home.BaselineWh/1000
 				}
 			}

@@ -12,7 +12,7 @@ import (
 // A restore loses the plans that were made after its backup, and a device sends back only its last. Its total cannot stand
 // in for the rest, since a house takes back what was withheld. So a cut in that time is taken to have been made as it was booked,
 // unless the last plan shows that it was not. Either way the rows stay unconfirmed. They are held for an operator
-// where no plan shows that the cut was made, or where neither a plan nor the promise says how deep.
+// where no plan shows that the cut was made, or where nothing bears out how deep.
 
 // standInForLostPlans gives the gap a plan for the minutes that the device's last one does not tell of.
 func (g *gap) standInForLostPlans() {
@@ -46,9 +46,13 @@ func (g *gap) standInForLostPlans() {
 		if made < until {
 			plan.Caps, plan.Discharge = overwrite(plan.Caps, made, a.until(), protocol.Free), overwrite(plan.Discharge, made, a.until(), protocol.Free)
 		}
-		if unsized := joined && a.offered.restored > 0; !told || unsized {
+		switch minutes := (commitment.Span{From: from, Until: made}); {
+		case !told || joined && a.offered.restored > 0:
 			g.sizable = g.sizable || told
-			g.doubted = append(g.doubted, doubted{a.ID, commitment.Span{From: from, Until: made}})
+			g.doubted = append(g.doubted, doubted{a.ID, minutes, false})
+		case from < made && !g.depthIsKnown(a):
+			g.doubted, r.unsized.minutes = append(g.doubted, doubted{a.ID, minutes, true}), minutes
+			g.askRoom(a)
 		}
 		gave := Restrains(&plan, from, made) || Restrains(g.own.last, max(from, known), a.End) && slices.Contains(g.own.last.Events, a.ID)
 		r.gave = r.gave && from > a.Start || gave && !r.excused

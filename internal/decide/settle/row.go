@@ -52,7 +52,7 @@ type row struct {
 	perNeedAt protocol.Instant `wire:"1767,since6"`
 	// adopted says that another save saw its whole cut. What the device has done on this time says nothing of that.
 	adopted bool `wire:"740,since7"`
-	// mayBurnGas is as in its last sample. fuelInDoubt says that neighbours did, and that no house meter can tell.
+	// mayBurnGas is as in its last sample, or in any since neighbours were found to. fuelInDoubt says that nothing can tell whether it did.
 	mayBurnGas  bool `wire:"741,since7"`
 	fuelInDoubt bool `wire:"742,since7"`
 	// held is as in totals. twinned says that nothing has shown its echoes to be of one meter.
@@ -70,7 +70,8 @@ type row struct {
 	capped  uint16 `wire:"3404,since7"`
 	watched uint16 `wire:"3405,since7"`
 	// leftOut says that its home is in the holdout.
-	leftOut bool `wire:"3406,since7"`
+	leftOut bool    `wire:"3406,since7"`
+	unsized unsized `wire:"8750,since8"`
 }
 
 func (e *entry) findRow(event protocol.EventID) *row {
@@ -122,6 +123,7 @@ func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held for
 		if s.through <= a.until() {
 			e.followEchoes(r, a, sample)
 			r.unproven = sample.UnprovenAt != 0 && sample.UnprovenAt <= a.Start
+			r.fuelInDoubt = (r.fuelInDoubt || r.defied && sample.Cleared && sample.Lagged) && sample.StandIn == forecast.Measured
 			r.defied, r.distrusted = r.defied && (!sample.Cleared || sample.StoppedAt != 0), r.distrusted && !sample.Cleared
 			r.defied = r.defied || sample.TimedSince != 0 && sample.TimedSince < a.End
 		}

@@ -31,15 +31,19 @@ func paidElsewhere(parts []Part) (kWh float64) {
 }
 
 // Credits adds up the rows that an event's total is divided among. Lost is what overrides have made negative.
-type Credits struct{ Gained, Lost float64 }
+type Credits struct {
+	Gained, Lost float64
+	// HeldForFuel is the part of Gained that a total has only below level 8.
+	HeldForFuel float64 `json:",omitempty"`
+}
 
 // Add takes a row that has not been scaled.
 func (c *Credits) Add(row *schema.Settlement) {
 	if row.RestsOn != schema.RestsOnStratumMean {
 		c.Gained, c.Lost = c.Gained+max(row.ReductionKWh, 0), c.Lost+max(-row.ReductionKWh, 0)
 	}
-	if row.HeldFor == schema.DoubtDualFuel { // the total has it, and it is nobody else's
-		c.Gained += row.HeldKWh
+	if row.HeldFor == schema.DoubtDualFuel {
+		c.Gained, c.HeldForFuel = c.Gained+row.HeldKWh, c.HeldForFuel+row.HeldKWh
 	}
 }
 

@@ -38,6 +38,7 @@ func WireMessages() []wire.Message {
 		new(totals),
 		new(trace),
 		new(transformerTotals),
+		new(unsized),
 	}
 }
 
@@ -1647,6 +1648,13 @@ func (m *row) WriteWire(w *wire.Writer) {
 			w.Bool(3406, bool(m.leftOut))
 		}
 	}
+	if w.Has(8) {
+		{
+			at := w.Enter(8750)
+			m.unsized.WriteWire(w)
+			w.Leave(8750, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1738,6 +1746,10 @@ func (m *row) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.watched)
 		case 3406:
 			wire.ReadBool(r, &m.leftOut)
+		case 8750:
+			end := r.Enter()
+			m.unsized.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1786,6 +1798,7 @@ func (m *row) ClearWire() {
 	wire.Zero(&m.capped)
 	wire.Zero(&m.watched)
 	wire.Zero(&m.leftOut)
+	m.unsized.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -2362,4 +2375,50 @@ func (m *transformerTotals) ClearWire() {
 	wire.Zero(&m.rebound)
 	wire.Zero(&m.held)
 	wire.Zero(&m.preheat)
+}
+
+// WriteWire is for package wire.
+func (m *unsized) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.minutes.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.claimed != 0 {
+		w.Float32(2, float32(m.claimed))
+	}
+	if m.lacked != 0 {
+		w.Float32(3, float32(m.lacked))
+	}
+	if m.due != 0 {
+		w.Float32(4, float32(m.due))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *unsized) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.minutes.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadFloat32(r, &m.claimed)
+		case 3:
+			wire.ReadFloat32(r, &m.lacked)
+		case 4:
+			wire.ReadFloat32(r, &m.due)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *unsized) ClearWire() {
+	m.minutes.ClearWire()
+	wire.Zero(&m.claimed)
+	wire.Zero(&m.lacked)
+	wire.Zero(&m.due)
 }

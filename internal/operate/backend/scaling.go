@@ -71,6 +71,7 @@ func (s *scaling) add(parts []*owner.Settled) (credits settle.Credits) {
 	var moved []settle.Part
 	for _, part := range parts {
 		credits.Gained, credits.Lost, moved = credits.Gained+part.Gained, credits.Lost+part.Lost, append(moved, part.Moved...)
+		credits.HeldForFuel += part.HeldForFuel
 		s.byStrata, s.apart = s.byStrata || part.Stored, append(s.apart, part.Held...)
 		for _, sum := range part.Strata {
 			s.strata.Add(sum)
@@ -81,6 +82,9 @@ func (s *scaling) add(parts []*owner.Settled) (credits settle.Credits) {
 		if s.strata.AddRow(&row); row.Apart() {
 			s.apart = append(s.apart, row)
 		}
+	}
+	if s.byStrata {
+		credits.Gained -= credits.HeldForFuel
 	}
 	return credits
 }

@@ -37,7 +37,7 @@ func (s *session) writeReduction(p page, r schema.Reduction, event *schema.Event
 	p.row("Energy", grouped.Sprintf("%.1f kWh cut, %.1f kWh of rebound, %.1f kWh of preheating; %.1f kWh saved in all", tenths(r.CutKWh), tenths(r.ReboundKWh), tenths(r.PreheatKWh), tenths(r.NetKWh)))
 	writeMethod(p, r)
 	if r.HeldKWh > 0 {
-		p.row("Held", grouped.Sprintf("%.1f kWh more, if the cut was made; a restore lost its plans, so see `rebound event settled`", tenths(r.HeldKWh)))
+		p.row("Held", grouped.Sprintf("%.1f kWh more are in doubt, and are not counted; see `rebound event settled`", tenths(r.HeldKWh)))
 	}
 	p.row("Data from", s.age(r.AsOf))
 	p.lagging(r.MissingShards)
