@@ -86,9 +86,7 @@ type HomeIntervals struct {
 	Home, Transformer, Feeder string
 	// Moved means that other shards may have a part of it too, and Final that this one will not change.
 	Moved, Final bool `json:",omitempty"`
-	// Since and After are as in a Part.
-	Since protocol.Instant `json:",omitempty"`
-	After bool             `json:",omitempty"`
+	stayMark
 	// Served means that some device of it held a plan for the event.
 	Served  bool           `json:",omitempty"`
 	RestsOn schema.RestsOn `json:",omitempty"`
@@ -107,6 +105,25 @@ type HomeIntervals struct {
 	Meter   []int32 `json:",omitempty"`
 	// MeterMinutes is the longest interval that the house meter gave. Such a reading is spread evenly.
 	MeterMinutes protocol.Minute `json:",omitempty"`
+}
+
+// stayMark places one of a home's stays. Since and After are as in a Part, and Rowless means that it has no Part.
+type stayMark struct {
+	Since          protocol.Instant `json:",omitempty"`
+	After, Rowless bool             `json:",omitempty"`
+}
+
+// outranks reports whether a home is listed under this stay rather than another, as its row is.
+func (s stayMark) outranks(other stayMark) bool {
+	switch {
+	case s.Rowless != other.Rowless:
+		return other.Rowless
+	case s.After != other.After:
+		return other.After
+	case s.After:
+		return s.Since < other.Since
+	}
+	return s.Since >= other.Since
 }
 
 // Unread marks a quarter hour with no reading.
@@ -132,7 +149,7 @@ func (b *Book) Intervals(id protocol.EventID, held forecast.Held) []HomeInterval
 			}
 			home := HomeIntervals{Home: e.home, Transformer: e.transformer, Feeder: feederOf(e.transformer), Draw: draws[e.home], From: t.from, Devices: make([]int32, len(t.drew))}
 			home.Moved, home.Final = e.since != 0 || e.left != 0, a.final && !a.uncommitted
-			home.Since, home.After, home.Apart = e.since, a.cameAfter(e), new(schema.Apart)
+			home.stayMark, home.Apart = stayMark{e.since, a.cameAfter(e), r == nil}, new(schema.Apart)
 			for i, wh := range t.drew {
 				m := t.from + Quarter*protocol.Minute(i)
 				home.Devices[i] = int32(wh)
@@ -189,7 +206,7 @@ func JoinIntervals(parts []HomeIntervals) (homes []HomeIntervals) {
 	slices.SortStableFunc(parts, func(a, b HomeIntervals) int { return cmp.Or(cmp.Compare(a.Home, b.Home), cmp.Compare(a.From, b.From)) })
 	for _, p := range parts {
 		if len(homes) == 0 || homes[len(homes)-1].Home != p.Home {
-			homes = append(homes, HomeIntervals{Home: p.Home, Transformer: p.Transformer, Feeder: p.Feeder, Since: p.Since, After: p.After, Apart: new(schema.Apart), From: p.From, Final: true})
+			homes = append(homes, HomeIntervals{Home: p.Home, Transformer: p.Transformer, Feeder: p.Feeder, stayMark: p.stayMark, Apart: new(schema.Apart), From: p.From, Final: true})
 		}
 		homes[len(homes)-1].add(&p)
 	}
@@ -197,8 +214,8 @@ func JoinIntervals(parts []HomeIntervals) (homes []HomeIntervals) {
 }
 
 func (h *HomeIntervals) add(later *HomeIntervals) {
-	if !later.After && (h.After || later.Since > h.Since) || h.After && later.Since < h.Since { // it is listed as its row is
-		h.Transformer, h.Feeder, h.Since, h.After = later.Transformer, later.Feeder, later.Since, later.After
+	if later.outranks(h.stayMark) {
+		h.Transformer, h.Feeder, h.stayMark = later.Transformer, later.Feeder, later.stayMark
 	}
 	if sum, more := h.Apart, later.Apart; sum == nil || more == nil {
 		h.Apart = nil
