@@ -102,7 +102,7 @@ func (e *entry) tookPart(event protocol.EventID, here bool, role Role) bool {
 		return role.hasPart()
 	}
 	r := e.findRow(event)
-	return r != nil && !r.late || r == nil && role.Armed && e.sheet.account(event) != nil && e.sheet.account(event).includes(e)
+	return r != nil && !r.late || r == nil && (role.Armed || e.passedOn) && e.sheet.account(event) != nil && e.sheet.account(event).includes(e)
 }
 
 // isLatest reports whether there is such a stay, and its device has not been in another shard since.

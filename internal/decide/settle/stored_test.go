@@ -186,3 +186,16 @@ func TestATimedHoldThatNoOwnerWatchedRestsOnAnEstimate(t *testing.T) {
 		t.Errorf("the rows are %+v", h.settlements())
 	}
 }
+
+func TestAMoveThatIsFirstSeenAfterAnUnwatchedCutLosesNoRow(t *testing.T) {
+	h := newHomes()
+	h.acknowledged = &protocol.Plan{} // as after a restore
+	h.runUntil(start - 4)
+	h.now, h.silent, h.samples[0].Transformer = end, true, "T1"
+	h.runUntil(end + 2)
+	h.acknowledged, h.silent = nil, false
+	h.runUntil(end + 10)
+	if _, moved := h.book.Settlements(1, h.held); len(Join(moved)) != 1 {
+		t.Errorf("the home that moved has the parts %+v, and no row", moved)
+	}
+}
