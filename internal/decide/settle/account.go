@@ -30,6 +30,7 @@ type account struct {
 	doubt doubt `wire:"840,since5"`
 	// confirmed is how far all of its devices had reported, when it was last booked.
 	confirmed   protocol.Minute `wire:"-"`
+	silence     *silence        `wire:"-"`
 	uncommitted bool            `wire:"-"`
 	offered     offered         `wire:"-"`
 	gas         bool            `wire:"-"` // some of its relays have been found to burn it
@@ -139,6 +140,8 @@ type poster struct {
 	aside       bool // it gives no reduction, but what it draws is booked
 	protection  protection
 	doubted     []doubted
+	// withheld, if set, takes one minute in place of the account.
+	withheld *silentDevice
 }
 
 type target struct {
@@ -206,6 +209,10 @@ func (p *poster) aim(e *entry) {
 // post books part of minute m. Each event gets the true baseline and draw. Those that are cutting share the difference
 // by their depths. If none is, those in recovery share it by what each is owed. Warming a home for its next cut is no rebound.
 func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certainty) {
+	if d := p.withheld; d != nil && m == d.minute {
+		d.baseline, d.actual, d.doubted = baseline, actual, p.doubted
+		return
+	}
 	if p.entry.isOut(m) {
 		return
 	}

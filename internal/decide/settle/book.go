@@ -202,6 +202,9 @@ func (b *Book) SetEvent(e Event) {
 		s = &sheet{feeder: e.Feeder, through: b.now.Minute()}
 		b.sheets = append(b.sheets, s)
 	}
+	for _, a := range s.accounts {
+		a.silence = nil
+	}
 	if a := s.account(e.ID); a != nil {
 		if a.final {
 			e.Holds = a.Holds
@@ -270,6 +273,7 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 		if a.confirmed = s.through; !a.final && s.through > a.Start {
 			_, a.gas = s.undrawn(a)
 		}
+		a.silence = nil
 		if absence := s.through - max(since, a.until()); absence > briefAbsence && !a.final {
 			a.missed += absence
 		}

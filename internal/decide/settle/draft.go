@@ -35,18 +35,17 @@ func (b *Book) draft(s *sheet, a *account, held forecast.Held, wantsRows bool) *
 	d.account = a.clone()
 	p := poster{sheet: s, only: a, into: d.account}
 	var spare entry // stands in for each entry, so that the book is unchanged
-	var spareRows []row
 	until, overrideRate := min(b.asOf(s), a.until().Start()), float32(b.source.OverrideRate(s.feeder))
+	silent := b.silenceOf(s, a, held, until).start(d.account)
 	b.eachUnbooked(s, a, until, func(e *entry, sample *forecast.Sample) {
-		spare, spareRows = *e, append(spareRows[:0], e.rows...)
-		facts := b.roll.Facts(e.slot)
-		spare.rows = spareRows
-		spare.hear(&facts)
-		p.begin(&spare, sample)
-		if sample.At <= until && spare.ready(sample, b.now) {
-			spare.advance(sample, held, &p)
+		if b.standIn(&spare, e, spare.rows, sample, &p); silent[e] != nil {
+			silent[e].finish(&spare, until, &p)
+		} else {
+			if sample.At <= until && spare.ready(sample, b.now) {
+				spare.advance(sample, held, &p)
+			}
+			spare.estimate(sample, until, held, &p, overrideRate)
 		}
-		spare.estimate(sample, until, held, &p, overrideRate)
 		if r := spare.row(a.ID); wantsRows || r.lacksFigures() || r.void() || len(a.meters) > 0 && until >= a.End.Start() {
 			d.rows[e] = new(*r)
 		}
@@ -54,6 +53,16 @@ func (b *Book) draft(s *sheet, a *account, held forecast.Held, wantsRows bool) *
 	s.weigh(d, until)
 	s.discountIdle(d, until)
 	return d
+}
+
+// standIn turns a poster to a copy of an entry, whose rows go into a buffer.
+func (b *Book) standIn(spare, e *entry, buffer []row, sample *forecast.Sample, p *poster) {
+	buffer = append(buffer[:0], e.rows...)
+	*spare = *e
+	spare.rows = buffer
+	facts := b.roll.Facts(e.slot)
+	spare.hear(&facts)
+	p.begin(spare, sample)
 }
 
 // asOf returns the moment up to which a sheet's figures are given.
