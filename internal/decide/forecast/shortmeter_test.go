@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -77,9 +78,7 @@ func TestHouseMetersKeepAWrongMeterFromScalingSoundDevices(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/wrong_meters_scale_sound_devices.md.
 func TestWithNoHouseMetersAWrongMeterIsKnownToScaleSoundDevices(t *testing.T) {
-	if scale := misreadScale(t, 1.2, false); scale < 1.03 {
-		t.Errorf("the scale is %.2f. If it is mended, require that here", scale)
-	}
+	scale := misreadScale(t, 1.2, false)
+	knownbug.Expect(t, "wrong_meters_scale_sound_devices", scale >= 1.03, "the scale is %.2f", scale)
 }

@@ -10,6 +10,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -239,4 +240,17 @@ func TestAHomeOnTheWrongTransformerIsNotTakenToBurnGas(t *testing.T) {
 			t.Errorf("%+v", row)
 		}
 	}
+}
+
+func TestWithNoMeterARelayOnGasIsKnownToBePaid(t *testing.T) {
+	short.Skip(t)
+	w := newWitnessed(t, 1)
+	w.gas = true
+	var paid float64
+	for _, row := range w.settled() {
+		if row.Home == "h0" || row.Home == "h3" {
+			paid += row.ReductionKWh
+		}
+	}
+	knownbug.Expect(t, "relays_on_gas_are_reported_as_cut", paid > 1, "two homes that burnt gas are paid for %.1f kWh", paid)
 }
