@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/decide/reconcile"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
@@ -264,10 +265,33 @@ func appendEvents(events []protocol.EventID, grants []ledger.Grant) []protocol.E
 }
 
 func (o *Owner) street(index int32) reconcile.Street {
+	var simulated *planner.TimedStreet
 	return reconcile.Street{
 		State: o.state, Transformer: o.state.Transformers[index], Now: o.commandTime().Minute(), Silent: o.silent, RunsStrips: o.runsStrips,
 		Leeway: func(slot grid.Slot) protocol.Leeway { return o.contacts[slot].leeway },
+		EndsHold: func(slot grid.Slot, until protocol.Minute) bool {
+			if simulated == nil {
+				simulated = o.simulateHolds(index)
+			}
+			return simulated.End(slot, until)
+		},
 	}
+}
+
+// simulateHolds supposes that each thermostat on a transformer follows its newest plan, unless its resident has overridden that.
+func (o *Owner) simulateHolds(index int32) *planner.TimedStreet {
+	t, now := o.state.Transformers[index], o.commandTime().Minute()
+	outlook := o.sections[t.Section].survey()
+	expected := expectedOf(outlook, t)
+	if expected == nil {
+		return new(planner.TimedStreet)
+	}
+	return planner.NewTimedStreet(outlook, planner.Distrust(expected, outlook.Start, &o.transformers[index].trusted), now, func(slot grid.Slot) (hold protocol.Hold) {
+		if a := o.state.Account(slot); a != nil && a.Newest() != nil && o.state.Devices[slot].OverriddenUntil <= now {
+			hold = a.Newest().Hold
+		}
+		return hold
+	})
 }
 
 // awaitsAnswers reports whether a transformer's last wave is recent, and some reachable device has yet to answer.

@@ -122,26 +122,27 @@ func (s *site) reserveForCycles(outlook *forecast.Transformer) *forecast.Transfo
 	if len(s.timed) == 0 {
 		return outlook
 	}
-	const usualError = 0.08
 	variance := s.timedVariance()
 	wider := *outlook
-	for block, learned := range wider.Error {
-		// What has been learned by the minute has their whole cycles in it, as far as it has been learned since their history.
-		kW := measure.KW(learned)
-		least := min(kW, usualError*measure.KW(max(outlook.Other[block], 0)))
-		wider.Error[block] = measure.Watts(measure.Sqrt(max(kW*kW-variance/ofCycles, least*least) + variance))
+	for block := range wider.Error {
+		wider.Error[block] = measure.Watts(errorWithCycles(outlook, block, variance))
 	}
 	return &wider
 }
 
-// mostlyTimed reports whether timed thermostats draw two thirds of what could be held.
-func (s *site) mostlyTimed() bool {
-	if len(s.timed) == 0 {
-		return false
-	}
-	timed, others := s.timedDraw()
-	return timed > 2*others
+// errorWithCycles returns one standard deviation of a transformer's load in a block, in kW, given the variance of its timed thermostats.
+func errorWithCycles(outlook *forecast.Transformer, block int, variance float32) float32 {
+	const usualError = 0.08
+	// What has been learned by the minute has their whole cycles in it, as far as it has been learned since their history.
+	kW := measure.KW(outlook.Error[block])
+	least := min(kW, usualError*measure.KW(max(outlook.Other[block], 0)))
+	return measure.Sqrt(max(kW*kW-variance/ofCycles, least*least) + variance)
 }
+
+func (s *site) mostlyTimed() bool { return len(s.timed) > 0 && mostlyTimed(s.timedDraw()) }
+
+// mostlyTimed reports whether timed thermostats draw two thirds of what could be held.
+func mostlyTimed(timed, others float32) bool { return timed > 2*others }
 
 // makeRoomForTimed moves a site's timed thermostats into its other load, once its room is known.
 func (r *round) makeRoomForTimed(s *site) {

@@ -66,10 +66,15 @@ func (r *Reconciler) endSooner(account int, old *protocol.Plan) {
 		if plan.Hold.Until = until; was.WarmBy != 0 {
 			plan.Hold.WarmBy -= was.Until - until
 		}
-		if plan.Caps = plan.Hold.Caps(load, until+length); r.tryHold(account, &plan) {
+		if plan.Caps = plan.Hold.Caps(load, until+length); r.tryHold(account, &plan) && r.endsHold(a.Slot, until) {
 			return
 		}
+		r.draft.Undo(account)
 	}
+}
+
+func (r *Reconciler) endsHold(slot grid.Slot, until protocol.Minute) bool {
+	return r.EndsHold == nil || r.EndsHold(slot, until)
 }
 
 // MayRemove reports whether a thermostat's plans are all answered, and its transformer has room for it to catch up now.
@@ -83,7 +88,7 @@ func (r *Reconciler) MayRemove(street Street, slot grid.Slot) bool {
 	}
 	a := &r.ledger.Accounts[i]
 	load, _ := a.RestartAfter(a.Newest().Hold.Offset, r.draft.Normal(i))
-	return r.draft.BearsRemoval(i, max(load, a.Newest().RestartLoad()), a.HoldDebt(r.Now, r.Now), shard.RemovalWindow)
+	return r.draft.BearsRemoval(i, max(load, a.Newest().RestartLoad()), a.HoldDebt(r.Now, r.Now), shard.RemovalWindow) && r.endsHold(slot, r.Now)
 }
 
 // chargeDismissed counts the catching up of thermostats whose residents have ended their holds, since those keep their plans.

@@ -35,6 +35,8 @@ type Street struct {
 	RunsStrips func(grid.Slot) bool
 	// Leeway, unless it is nil, returns that of a timed thermostat.
 	Leeway func(grid.Slot) protocol.Leeway
+	// EndsHold, unless it is nil, ends such a thermostat's hold in a simulation of the transformer, or reports that this would overload it.
+	EndsHold func(slot grid.Slot, until protocol.Minute) bool
 	// Forecast, if it has one, takes the place of the forecast last committed.
 	Forecast ledger.Booking
 	// Planning means that the planner is about to look at it, so cuts under way and turns at risk are left to that.

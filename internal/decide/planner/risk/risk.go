@@ -118,8 +118,14 @@ func (l *Load) Surges() float32 { return surgeSigmas * max(0, l.Error-usualError
 // TimedBound returns the most that a transformer's mean load should be while timed holds are made up for. Its thermostats' cycles
 // lift its peak with no event as much as they would any other, but a recovery lasts longer than that peak.
 func (l *Load) TimedBound() float32 {
-	const underLimit, underPeak, atLeast = 2.3, 0.1, 0.5 // standard deviations
+	const underLimit, underPeak, atLeast = 3, 0.1, 0.5 // standard deviations
 	return max(l.Limit-underLimit*l.Error, min(l.Timed-underPeak*l.Error, l.Limit-atLeast*l.Error)) - l.Withheld
+}
+
+// FreeingBound is TimedBound for a home that must be let go. Holds are planned right up to that, so it may take a little of a wide margin.
+func (l *Load) FreeingBound() float32 {
+	const underLimit = 2.3 // standard deviations
+	return max(l.TimedBound(), l.Limit-underLimit*l.Error-l.Withheld)
 }
 
 // Room returns what enrolled devices may draw together, and the reserve to commit, if so large a share of homes is overriding.

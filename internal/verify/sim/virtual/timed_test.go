@@ -222,3 +222,20 @@ func TestTimedRestartsThatLoseTheirRoomArePutOff(t *testing.T) {
 		t.Errorf("transformers were over their limits for %.0f%% of their twins' time, and %d had added overload", *result.OverLimitPct, result.AddedOverloadTransformers)
 	}
 }
+
+// Their ledgers alone have room for opt-outs that keep these transformers over their limits four times as long as their twins.
+func TestOptOutsAfterACutWaitForRoomInTheSimulatedLoadOfRealHomes(t *testing.T) {
+	result := runTimed(t, `
+extends: real-homes-timed.yaml
+seed: 2
+run: {end: d2 01:00}
+grid: {feeders: [{name: birch, home_mix: real, transformers: [{count: 16, kva: 50, homes_each: 20}]}]}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
+- {at: d1 20:10, do: opt_out_homes, scope: all, homes: 200, for_min: 900}
+`)
+	if t.Log(*result.OverLimitPct, result.PlanHours); *result.OverLimitPct > 250 || result.AddedOverloadTransformers > 1 || result.PlanHours > 3.5 {
+		t.Errorf("transformers were over their limits for %.0f%% of their twins' time, %d had added overload, and homes were held for %.1f hours",
+			*result.OverLimitPct, result.AddedOverloadTransformers, result.PlanHours)
+	}
+}
