@@ -57,7 +57,8 @@ type home struct {
 	wasHeld   bool
 	dismissed protocol.Minute
 	story     []string
-	// removedAt has when a removal of each hold was last sent.
+	// removedAt has when a removal of each hold was last sent, and seenAt is when a driver last saw any.
+	seenAt    protocol.Instant
 	removedAt map[protocol.Version]protocol.Instant
 
 	// plans are those that are charged.
@@ -174,6 +175,11 @@ func (r *rig) run(d protocol.Millis, each ...func()) {
 func (r *rig) serve(b *bridge, request *account.Request) (reply account.Reply) {
 	if r.maker != nil {
 		reply, _ = driver.Ask(r.Context(), b.driver, request) // the reply has the fault
+		for i, shown := range reply.Shown {
+			if shown.View != nil && len(shown.View.Entries) > 0 {
+				r.homes[request.Members[i]].seenAt = r.now
+			}
+		}
 		return reply
 	}
 	r.requests = append(slices.DeleteFunc(r.requests, func(at protocol.Instant) bool { return r.now.Sub(at) >= protocol.OneMinute }), r.now)

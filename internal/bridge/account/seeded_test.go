@@ -141,7 +141,7 @@ func (t *trial) check() {
 		if t.maker.file() == "" && d.overrodeAt != 0 {
 			// ecobee tells of no override. A hold must have been seen, and be seen gone before it could have ended, or been removed by this bridge or by one whose stores are lost.
 			shows := slices.ContainsFunc(d.ended, func(e device.Entry) bool {
-				return e.Version <= h.held && t.now.Minute() < e.Hold.Until-protocol.EarlyRise-1 && h.removedAt[e.Version].Add(minutes(6)) < d.overrodeAt
+				return e.Version <= h.held && t.now.Minute() < e.Hold.Until-protocol.EarlyRise-1 && h.removedAt[e.Version].Add(minutes(6)) < max(h.seenAt, begins.Start())
 			})
 			if !shows || d.doubted && h.offered() != nil {
 				d.overrodeAt = 0
