@@ -37,7 +37,7 @@ type Memory struct {
 	Writing Writing `json:"writing,omitzero"`
 	// Withdrawn is the newest of its plans that an override came after. Another bridge may have written a later one that the dispatcher counts on.
 	Withdrawn protocol.Version `json:"withdrawn,omitempty"`
-	// Unconfirmed is the last of its plans whose hold may have been written, and was over before it could be seen. That is never answered.
+	// Unconfirmed is the last of its plans that is never answered, since no answer is known to be true: a hold came or went unseen.
 	Unconfirmed protocol.Version `json:"unconfirmed,omitempty"`
 	// Sight is what it was last seen to have.
 	Sight Sight `json:"sight,omitzero"`

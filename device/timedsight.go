@@ -154,7 +154,7 @@ func (t *Timed) explained(s Sighted) bool {
 		return true
 	}
 	// Where writes add, a newer hold takes this one away only through a bridge that has seen both for the overlap.
-	unaided := t.view.Adds && (s.Sudden || !s.Shared && (w.Writes > 0 || !s.Replaced))
+	unaided := t.view.Adds && (s.Sudden && gone < w.FirstEnd-protocol.EarlyRise || !s.Shared && (w.Writes > 0 || !s.Replaced))
 	return !unaided && (s.Replaced || gone >= w.FirstEnd-protocol.EarlyRise)
 }
 

@@ -190,7 +190,7 @@ func (t *Timed) follow(timer protocol.Millis, at protocol.Instant) {
 	if newest.Version == w.Plan.Version {
 		w.Shown, w.Alone = true, w.Alone || t.single(now)
 	}
-	if old := t.Hold(); w.Frees && len(t.view.Entries) == 0 && now < old.Until-protocol.EarlyRise && !t.withdrawn(old) && !t.missing() {
+	if old := t.Hold(); len(t.view.Entries) == 0 && now < old.Until-protocol.EarlyRise && !t.withdrawn(old) && !t.missing() {
 		w.TookBack = true
 	}
 	if at >= w.AcceptedAt.Add(writeTime) && now < w.Plan.Hold.Until-protocol.EarlyRise {
@@ -220,9 +220,13 @@ func (t *Timed) answer(timer protocol.Millis, at protocol.Instant) bool {
 	if at < t.due {
 		return false
 	}
+	// To decline would say that the acknowledged hold is still there. A plan in between may have taken it back.
+	w := &t.memory.Writing
+	gone := !taken && w.TookBack && len(t.view.Entries) == 0
+	freed := gone && next.Held < w.FreeIn && w.FreeIn < plan.Version
 	if next.Writing = (Writing{}); taken {
 		next.Held, next.Plan = plan.Version, plan
-	} else if t.unseen(at) {
+	} else if t.unseen(at) || gone && !freed && !t.withdrawn(t.Hold()) {
 		next.Unconfirmed = plan.Version
 	} else if next.Declined = plan.Version; len(t.view.Entries) > 0 {
 		// To decline is also to deny every plan between the two versions.
@@ -232,8 +236,7 @@ func (t *Timed) answer(timer protocol.Millis, at protocol.Instant) bool {
 			}
 		}
 	}
-	// A plan in between may have taken the old hold back.
-	if w := &t.memory.Writing; !taken && len(t.view.Entries) == 0 && next.Held < w.FreeIn && w.FreeIn < plan.Version && w.TookBack {
+	if freed {
 		next.Held, next.Plan = w.FreeIn, nil
 	}
 	if !t.commit(timer, &next) {
@@ -252,8 +255,8 @@ func (t *Timed) taken(at protocol.Instant) bool {
 		return empty || t.has(plan, at.Minute())
 	case !followable(plan):
 		return false
-	case arrived >= plan.AdoptBy: // only another bridge can have been in time
-		return w.Shared && empty && !plan.Hold.Any() && w.TookBack
+	case arrived >= plan.AdoptBy: // only a removal for an earlier plan, or by another bridge, can have been in time
+		return empty && !plan.Hold.Any() && w.TookBack
 	case !empty:
 		return t.has(plan, at.Minute())
 	case plan.Hold.Any():
