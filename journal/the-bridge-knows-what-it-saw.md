@@ -55,3 +55,15 @@ By the cloud's own holds, it checks that every hold and restart is booked, that 
     go test ./internal/bridge/account -run BothDrivers -seeds 1000 -first-seed 10000 -v
 
 An override must be recorded wherever [there is evidence](../docs/bridge.md#overrides). Its first few hundred seeds found faults in rules that I had thought sound. Among them were a removal that stayed an excuse for ever, a cancellation that came back with the wrong version, and two older faults.
+
+These are all the long sweeps, in order. Each had fresh seeds, and came after the mending of the last.
+
+| First of 1,000 seeds | Seeds that failed with ecobee | With OpenADR |
+|---|---|---|
+| 10000 | 0 | 4: a rebuilt record restarted a room with no booking |
+| 20000 | 1: the test owed an override that crossed a removal whose loss the bridge could not know | 0 |
+| 30000 | 3: an override was made up after a lost store | Not run |
+| 40000 | 0 | 0 of the first 150 |
+
+In the last, ecobee's residents ended 3,903 holds, and 2,754 overrides were recorded. The rest [left no evidence](bugs/ecobee_override_without_evidence_is_missed.md) that the test counts, among faults that come every 5 to 20 minutes. With OpenADR, 4,512 of 4,542 were recorded in the second sweep.
+With one rule taken out, this many of 40 seeds fail: 2 without the cancellation's time limit, 29 without the servers' note number, and 6 without taking up their acknowledged plan.
