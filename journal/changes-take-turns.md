@@ -37,5 +37,8 @@ The first design let a lower target also fill later minutes that had less. That 
 Its first fleet could promise only about 60% of its heating, so even double promises mostly fitted. With a milder night and a higher ceiling, events take up to all of it.
 Its first failure on the new code was the test's. After a power cut, heaters swing together for hours, and the forecast of their no-event draw reached 15 kW for a mean of 8.5. Such homes now count at their nameplates.
 It first allowed the models a tenth. Two seeds in 60 passed that, with no kW counted twice: the forecast of a feeder's 20 homes was 14% high, and events took all of it. Such an event states no confidence, and the allowance is now a fifth.
-One seed in 900 added a feeder's spare kW while the other feeder was short from overrides. That is sound, so the fleet's sum now leaves out such shortfalls. Each feeder's own check is as it was.
+Two seeds added a feeder's spare kW while the other feeder was short from overrides. That is sound, so the fleet's sum now leaves out such shortfalls. Each feeder's own check is as it was.
 It also found a fault in the new code. A target that came while its own event's extension was being answered took those minutes for unpromised, and so wiped out a confirmed figure. A target now waits for that answer. And a raise that was planned as the minute turned was promised for the minute before.
+
+Of seeds 200001 to 202000, three failed. Two were the fleet's sum above, and one was [a follower that lagged](bugs/follower_waits_for_anothers_decision.md). Each passed once that was mended, and the rest were not run again.
+Version 0.8 fails 18 of seeds 1 to 60: 14 lower targets are refused, 3 confirmed figures are lost, and 1 feeder is overbooked. So the test is a weak detector of overbooking, and `TestARaiseIsPlannedOnWhatHomesHaveLeft` and the outside check each try that directly.

@@ -3,6 +3,7 @@ package host
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -138,11 +140,15 @@ func (g *controlGroup) clearTheWay(id protocol.EventID) {
 			groups = append(groups, replica.GroupID(covered))
 		}
 	}
-	lasts := g.host.with.Pace.Real(armingTime)
-	if g.state.Pending() != nil {
+	arming, pending := g.host.with.Pace.Real(armingTime), g.state.Pending()
+	lasts := arming
+	if pending != nil {
 		lasts = decidingTime
 	}
 	g.host.calmFrom.Store(int64(g.host.Elapsed() + lasts))
+	if pending != nil && slices.ContainsFunc(shards, func(to grid.Shard) bool { return !slices.Contains(pending.Shards, to) }) {
+		lasts = arming // a decision cuts short the wait of its own shards alone
+	}
 	g.host.Node.Postpone(groups, lasts, shard.ChangesEnrolment)
 }
 
