@@ -26,6 +26,7 @@ func (o *Owner) keepUnprovenMinutes(account ledger.Account, plan *protocol.Plan)
 		caps = ledger.Rewrite(caps, cutEnd, restart, func(_ protocol.Minute, was protocol.Watts) protocol.Watts { return min(was, 0) })
 	}
 	plan.Caps, plan.Discharge = splice(caps, plan.Caps, from, now), splice(old.Discharge, plan.Discharge, from, now)
+	ledger.AlignEpisodes(plan) // a turn in those minutes may be the first after an earlier cut
 }
 
 // splice returns one schedule between two minutes, and another from then on. If that takes too many steps,

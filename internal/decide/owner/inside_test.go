@@ -9,3 +9,10 @@ func (o *Owner) ModelsAsOf(feeder string) protocol.Instant { return o.models.AsO
 func (o *Owner) MayIssue(plan *protocol.Plan) bool {
 	return o.sections[0].mayIssue(o.state.Account(0), plan, false, plan.CutEnd)
 }
+
+// KeepUnprovenMinutes completes a plan for the first device, as if another had been its last.
+func (o *Owner) KeepUnprovenMinutes(last, plan *protocol.Plan) {
+	account := *o.state.Account(0)
+	account.Plans = []*protocol.Plan{last}
+	o.keepUnprovenMinutes(account, plan)
+}
