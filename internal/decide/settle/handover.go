@@ -84,7 +84,11 @@ func (e *entry) takeOver(s *sheet, facts *Facts) bool {
 		return false
 	}
 	open := handed.entries[0]
-	open.rows = slices.DeleteFunc(open.rows, func(r row) bool { return s.account(r.event) == nil || s.account(r.event).final })
+	// Nothing is handed on after an event's end. What comes then is an older hand-over, which a shard has booked, settled and forgotten.
+	open.rows = slices.DeleteFunc(open.rows, func(r row) bool {
+		a := s.account(r.event)
+		return a == nil || a.final || facts.Arrived.Minute() >= a.until()
+	})
 	if len(open.rows) == 0 {
 		return false
 	}

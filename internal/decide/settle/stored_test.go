@@ -199,3 +199,16 @@ func TestAMoveThatIsFirstSeenAfterAnUnwatchedCutLosesNoRow(t *testing.T) {
 		t.Errorf("the home that moved has the parts %+v, and no row", moved)
 	}
 }
+
+func TestAnOldHandOverIsNotBookedAgainAfterTheEventsEnd(t *testing.T) {
+	from, to := newHomes(), newHomes()
+	from.runUntil(end + 5)
+	unbooked := from.book.Hand(2, from.now.Start())
+	to.absent, to.silent = []grid.Slot{2}, true
+	to.runUntil(end + Recovery + 5)
+	to.facts, to.absent = map[grid.Slot]Facts{2: {Arrived: to.now.Start(), Unbooked: unbooked}}, nil
+	to.runUntil(to.now + 2)
+	if _, moved := to.book.Settlements(1, to.held); len(moved) > 0 {
+		t.Errorf("a home that came after the recovery has the parts %+v", moved)
+	}
+}
