@@ -20,3 +20,16 @@ func TestADeviceThatWasListedAsAwayHasFiveMinutesToAnswerToo(t *testing.T) {
 		t.Error("it is not named after six")
 	}
 }
+
+func TestADeviceIsNotBlamedForAnAnswerThatItsOwnerCannotCommit(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(30)
+	r.each(func(h *home) { h.deaf = true })
+	r.admit(1, 30, 60, 1000)
+	r.run(1)
+	r.stalled = true
+	r.each(func(h *home) { h.deaf = false })
+	if r.run(10); r.alarmed("device_takes_no_plan", "t0") {
+		t.Error(r.alarmSays("device_takes_no_plan"))
+	}
+}

@@ -37,6 +37,8 @@ type ownerDelivery struct {
 type delivery struct {
 	// owedSince is when it was sent the first of the plans that it has yet to answer.
 	owedSince protocol.Instant
+	// answered is the last offered plan that a report has named, whether or not that is committed.
+	answered protocol.Version
 
 	issuedAt, sentAt, answeredAt protocol.Instant
 	retry                        protocol.Millis

@@ -120,6 +120,9 @@ func (o *Owner) answer(slot grid.Slot, c *contact, r *protocol.Report) {
 	if d.Standing == shard.Gone {
 		return
 	}
+	if c.offered != nil && (r.Held == c.offered.Version || r.Declined == c.offered.Version) {
+		c.answered = c.offered.Version
+	}
 	o.takeVersions(slot, c, r)
 	unrecorded := o.state.Unrecorded(slot, r.Notes)
 	o.takeNotes(slot, c, r, unrecorded)

@@ -83,7 +83,6 @@ func (v viewed) Held(slot grid.Slot) *protocol.Plan  { return v.held(slot) }
 func (v viewed) Offered(slot grid.Slot) bool         { return v.contacts[slot].offered != nil }
 func (v viewed) Fault(slot grid.Slot) protocol.Fault { return v.contacts[slot].fault }
 func (v viewed) Forgetful(slot grid.Slot) bool       { return v.forgetful(slot) }
-func (v viewed) RefusesPlans(slot grid.Slot) bool    { return v.refusesPlans(slot) }
 func (v viewed) Enrolled(transformer int32) int      { return v.transformers[transformer].enrolled }
 func (v viewed) CountHomes(transformer int32, test func(grid.Slot) bool) int {
 	return v.countHomes(transformer, test)
@@ -97,6 +96,12 @@ func (v viewed) OverdueAlarms() []schema.Alarm                            { retu
 func (v viewed) MayBeForgetful(slot grid.Slot) bool {
 	c := &v.contacts[slot]
 	return c.fault == 0 && (c.denial != nil || c.heard == 0 && v.state.Account(slot).Held != 0)
+}
+
+// RefusesPlans blames no device for an answer that the owner has heard, and cannot commit.
+func (v viewed) RefusesPlans(slot grid.Slot) bool {
+	c := &v.contacts[slot]
+	return v.refusesPlans(slot) && c.answered != c.offered.Version
 }
 
 func (v viewed) MayRefusePlans(slot grid.Slot) bool {
