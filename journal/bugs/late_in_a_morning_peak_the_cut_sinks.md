@@ -1,8 +1,9 @@
-# After the servers have been down, a morning peak's cut can sink under its promise
+# Late in a morning peak, the cut seemed to sink under its promise
 
-- **Status:** open
-- **Found by:** [the outside check](../checking-from-outside.md#on-the-final-code), with `-winter -seed 104`, in one run of two
-- **How it shows:** The third peak of a series, on 1,000 homes with tanks and cars, was amended to 900 kW from 07:00 to 09:00. All servers were down from 07:04 to 07:45, and a site, a worker and a gateway from 08:28. The cut gave about 1,300 kW in its first hour, and 764 in its worst quarter hour, at the end. Its mean was 1,071.
-- **Cause:** Not traced. The homes' load stayed level while that of their twins fell by a quarter. Their devices reported only every few minutes, and [some were wrongly set aside](sparse_reports_are_misjudged.md).
-- **Fix:** None was tried.
-- **Test:** None. It depends on when the faults come, which differs between runs
+- **Status:** fixed, in the outside check
+- **Found by:** [the outside check](../checking-from-outside.md#on-the-final-code), with `-winter -seed 104`, in two runs of three
+- **How it showed:** The third peak of a series was promised 900 kW. Its worst quarter hour, at its end, gave 764 and 782. The homes' load stayed level while that of their twins fell by a quarter.
+- **Cause:** We blamed the servers' downtime and [misjudged devices](sparse_reports_are_misjudged.md), but it came again with neither. The check started its houses with the duty of -8 °C, on a night of -11.6. They are all alike, so they never lost that swing: in every region the twins' load rose and fell by 150 W a home, every 2.8 hours. Homes that had been through two cuts no longer had it, so nothing that they reported could show it.
+- **Fix:** Houses start in the weather of their first hour. No check changed. In the one run since, that quarter hour gave 900 kW.
+- **Cost:** None.
+- **Test:** `TestAWintersHousesDoNotCycleInStep` in acceptance
