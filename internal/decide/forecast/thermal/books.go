@@ -190,6 +190,8 @@ func (a *Audit) close(b *books) {
 		copy(doubt[i*unknowns:], p[i][:])
 	}
 	invert(doubt[:], unknowns)
+	// One step must not do away with the walls. The fit could not find them again, and the weather would swing to make up for them.
+	mostLost := float64(deep+quick) / 4
 	for i := range unknowns {
 		var change float64
 		for j, miss := range b.misses {
@@ -200,6 +202,8 @@ func (a *Audit) close(b *books) {
 		case i < crowdTerms:
 			if most := float64(a.Values[ownDeep]) / 3; i == ownDeep { // a straight line holds no further
 				change = min(max(change, -most), most)
+			} else if i == ownQuick {
+				change = max(change, -mostLost)
 			}
 			a.Values[i] = min(max(a.Values[i]+float32(change), crowdLeast[i]), crowdMost[i])
 		default:
