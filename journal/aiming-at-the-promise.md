@@ -16,7 +16,7 @@ Night 31025 failed `feeder_rebound` and `recovery` under both. With the first bo
 
 - **A cancel.** On seed 5 of `cancel-between-cuts`, the load leaps ten minutes after the cancel, and then swings for hours. With no bound that seed gives 102%. Probably a smaller aim needs no preheating, so homes are still repaying the earlier cut, and the cancel brings their deadline forward. That was not traced, and the fault may be there without any bound.
 - **Small promises.** Where doubt or an overlap has made a promise small, the ask was its only margin against chance.
-- **Tests.** Under the first bound, 17 tests of the owner failed, three of the planner and six that run in virtual time. Most expect a small street to give more than it promised.
+- **Tests.** Under the first bound, 18 tests of the owner failed, three of the planner and six that run in virtual time. Most expect a small street to give more than it promised.
 
 ## What to try next
 
