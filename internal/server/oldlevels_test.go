@@ -88,14 +88,24 @@ func TestAnOldLevelIsRaisedWhateverCrashes(t *testing.T) {
 	})
 }
 
-// takeover matches what this release logs for a new owner. Earlier ones give no format.
+// takeover matches what is logged for a new owner.
 var takeover = regexp.MustCompile(`"took over a shard".* shard=(\d+) .*format=(\d+)`)
+
+// loggedByThisRelease leaves out what a server logged while it ran an earlier one.
+func (u *utility) loggedByThisRelease(server *local.Process) (log string) {
+	for life := range strings.SplitSeq(string(must(os.ReadFile(server.LogPath()))(u)), " msg=starting ") {
+		if first, _, _ := strings.Cut(life, "\n"); strings.Contains(first, fmt.Sprint(" format=", wire.CurrentFormat)) {
+			log += life
+		}
+	}
+	return log
+}
 
 // shardsTakenOver counts those that have had an owner of this release, and fails if any had one below the oldest running level.
 func (u *utility) shardsTakenOver() int {
 	owned := map[string]bool{}
 	for _, server := range u.Servers() {
-		for _, match := range takeover.FindAllStringSubmatch(string(must(os.ReadFile(server.LogPath()))(u)), -1) {
+		for _, match := range takeover.FindAllStringSubmatch(u.loggedByThisRelease(server), -1) {
 			owned[match[1]] = true
 			if must(strconv.Atoi(match[2]))(u) < int(wire.OldestRunning) {
 				u.Fatalf("%s logged %s", server.Name, match[0])
