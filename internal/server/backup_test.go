@@ -16,7 +16,7 @@ import (
 	"northmere.example/rebound/internal/cluster/backup"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/verify/short"
-	"northmere.example/rebound/schema"
+	"northmere.example/rebound/protocol"
 )
 
 type fullDisk struct{}
@@ -164,9 +164,12 @@ func TestAnEventThatHadNotBegunWaitsAfterARestoreOfABackupTakenOnAWrongClock(t *
 	old.vouchForClocks()
 	old.connect(old.Servers()...)
 	old.call(old.admin, smallCall("later", "f0"))
-	old.Servers()[0].Kill()
-	old.check(old.Servers()[0].Start())
-	old.eventually("its clock is stepped", func() bool { return old.admin.InjectFault(old.ctx, schema.Fault{ClockStepS: 5 * 3600}) == nil })
+	server := old.Servers()[0]
+	server.Kill()
+	wrong := must(setup.LoadConfig(server.Dir))(t).Cluster.Clock
+	wrong.Start = wrong.Start.Add(5 * 60 * protocol.OneMinute)
+	old.setClock(server.Dir, wrong)
+	old.check(server.Start())
 	old.eventually("it guesses by that", func() bool {
 		status, err := old.admin.Status(old.ctx)
 		return err == nil && status.Now.After(evening.Add(4*time.Hour))
