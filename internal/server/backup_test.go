@@ -16,7 +16,6 @@ import (
 	"northmere.example/rebound/internal/cluster/backup"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/verify/short"
-	"northmere.example/rebound/protocol"
 )
 
 type fullDisk struct{}
@@ -161,19 +160,9 @@ func TestAnEventThatHadNotBegunWaitsAfterARestoreOfABackupTakenOnAWrongClock(t *
 	t.Parallel()
 	old := simulated(t, 1)
 	old.load()
-	old.vouchForClocks()
 	old.connect(old.Servers()...)
 	old.call(old.admin, smallCall("later", "f0"))
-	server := old.Servers()[0]
-	server.Kill()
-	wrong := must(setup.LoadConfig(server.Dir))(t).Cluster.Clock
-	wrong.Start = wrong.Start.Add(5 * 60 * protocol.OneMinute)
-	old.setClock(server.Dir, wrong)
-	old.check(server.Start())
-	old.eventually("it guesses by that", func() bool {
-		status, err := old.admin.Status(old.ctx)
-		return err == nil && status.Now.After(evening.Add(4*time.Hour))
-	})
+	old.restartOnADoubtedClock(5 * time.Hour)
 	path := old.saveBackup()
 	old.Servers()[0].Kill()
 	if u, _ := old.restoreAt(path, vacantAddress(t)); !must(u.admin.Events(u.ctx))(t)[0].Unconfirmed {

@@ -103,19 +103,24 @@ func TestACancelKeepsItsDateWhenAllServersRestartAgain(t *testing.T) {
 	}
 }
 
-func TestABackupIsNotDatedByATimeThatIsNotKnown(t *testing.T) {
-	short.Skip(t)
-	t.Parallel()
-	u := start(t, local.Options{Servers: 1, Clock: clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 6}})
-	u.load()
-	status := func() schema.TimeStatus { return must(u.admin.Cluster(u.ctx))(t).Time }
+// restartOnADoubtedClock leaves a lone server waiting for its time service, and guessing by a clock that is hours ahead.
+func (u *utility) restartOnADoubtedClock(ahead time.Duration) {
+	status := func() schema.TimeStatus { return must(u.admin.Cluster(u.ctx))(u).Time }
 	u.check(u.admin.InjectFault(u.ctx, schema.Fault{ClockSynchronised: new(true)}))
 	u.eventually("only synchronised clocks count", func() bool { return status().Trust == schema.TrustSynchronised })
 	u.Servers()[0].Kill()
 	u.check(u.Servers()[0].Start())
 	u.eventually("it waits for its time service", func() bool { return strings.Contains(status().Doubt, "synchronised") })
-	u.check(u.admin.InjectFault(u.ctx, schema.Fault{ClockStepS: 5 * 3600}))
-	u.eventually("it guesses by its clock", func() bool { return must(u.admin.Status(u.ctx))(t).Now.After(evening.Add(4 * time.Hour)) })
+	u.check(u.admin.InjectFault(u.ctx, schema.Fault{ClockStepS: ahead.Seconds()}))
+	u.eventually("it guesses by its clock", func() bool { return must(u.admin.Status(u.ctx))(u).Now.After(evening.Add(ahead - time.Hour)) })
+}
+
+func TestABackupIsNotDatedByATimeThatIsNotKnown(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	u := start(t, local.Options{Servers: 1, Clock: clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 6}})
+	u.load()
+	u.restartOnADoubtedClock(5 * time.Hour)
 	header, data, err := setup.OpenBackup(u.saveBackup())
 	u.check(err)
 	if u.check(data.Close()); header.Taken.After(time.Now().Add(time.Minute)) {
