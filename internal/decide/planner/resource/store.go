@@ -166,7 +166,7 @@ type Reading struct {
 	Abilities                protocol.Abilities
 	// Withheld is the kWh that its plans have kept from it, by the ledger's reckoning.
 	Withheld float32
-	// Protected means that its transformer is under protection. ForCut means that an event's plans are being made for it.
+	// Protected means that its transformer is under protection. ForCut means that it is being planned for a cut that has yet to end.
 	Protected, ForCut bool
 }
 
