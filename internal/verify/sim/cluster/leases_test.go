@@ -68,22 +68,24 @@ func TestALeaseAddsOneCommitToAFailover(t *testing.T) {
 		"kill": func(s *server) { s.halt(false) }, "power cut": func(s *server) { s.halt(true) }, "pause": func(s *server) { s.pause(6 * second) },
 	} {
 		const seeds, commit = 2, 25
-		var wait millis
+		// These are what the same failures took at format 6, where a leader needed no lease.
+		unleased := map[string]millis{"kill": 56, "power cut": 455, "pause": 455}[name]
+		var wait, whole millis
 		for seed := range uint64(seeds) {
 			tellOfFleet(t, seed, func(f *fleet) {
 				struck := f.ownerOf(1)
-				failed := struck.process
+				failed, began := struck.process, f.now
 				strike(struck)
 				f.runUntil(func() bool {
 					return slices.ContainsFunc(f.processes(), func(p *process) bool { return p != failed && p.watched[1].leading })
 				})
 				elected := f.now
 				f.runUntil(func() bool { return f.ownerOf(1) != nil })
-				wait += (f.now - elected) / seeds
+				wait, whole = wait+(f.now-elected)/seeds, whole+(f.now-began)/seeds
 			})
 		}
-		if t.Log(name, wait); wait > commit+50 { // and a tick, which is luck
-			t.Errorf("after a %s a shard that has a leader waits %d ms for an owner", name, wait)
+		if t.Log(name, wait, whole); wait > commit || whole > unleased+commit+50 { // and a tick, which is luck
+			t.Errorf("after a %s a shard waits %d ms for an owner, %d of them with a leader", name, whole, wait)
 		}
 	}
 }
