@@ -11,7 +11,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
-- [Under protection, cars can leave short after a night's cut and an outage](cars_leave_short_after_a_cut_and_an_outage.md)
 - [A recovery can run for hours under a ceiling that is above the true peak](ceiling_above_the_true_peak.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
 - [A hub that dies in a cut ends a battery's lasting limit](dead_hub_erases_owners_limit.md)
@@ -21,6 +20,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [About one drawn scenario in twelve is misreported](drawn_scenarios_still_misreported.md)
 - [A wind that drops in a cut leaves it short](dropping_wind_leaves_cut_short.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
+- [With ecobee, an override that leaves no evidence is missed](ecobee_override_without_evidence_is_missed.md)
 - [Cars stay held for hours after an order's end](ended_order_holds_cars_all_night.md)
 - [An event falls short beside homes that it cannot hold](event_beside_homes_it_cannot_hold_falls_short.md)
 - [The first offer just after another event depends on when it is asked for](first_offer_after_an_event_is_chance.md)
@@ -31,16 +31,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Two runs' errors, a preview that lacked a shard and a time-out were never traced](full_size_failures_not_traced.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
-- [Homes that burnt gas through a cut were paid for it](heater_back_from_gas_is_paid.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [A house that has only cooled is taken to be colder than it is](house_that_only_cooled_seems_colder.md)
 - [A hub gives back only the setpoint that it saw](hub_gives_back_only_what_it_saw.md)
 - [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
 - [Real equipment behind hubs gives under half a kW a home](hubs_give_under_half_a_kw.md)
 - [Inverter heat pumps can be slightly cool, and still held, nine hours after a cut](inverters_stay_cool_and_held.md)
+- [A removal that ecobee keeps for an absent thermostat would restart its room with no booking](kept_removal_restarts_a_room_unbooked.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
 - [Homes that are enrolled after a call keep generous first plans for too long](late_homes_first_plans_trimmed_late.md)
-- [After the servers have been down, a morning peak's cut can sink under its promise](late_in_a_morning_peak_the_cut_sinks.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
 - [A light ask of homes with baseboards strays both ways](light_ask_of_baseboards_strays.md)
@@ -67,13 +66,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
+- [A cut that was scaled down still aims at its ask](scaled_down_cut_aims_at_its_ask.md)
 - [Days with two peaks, and two other scenarios, fail guards](second_peak_misses_its_guards.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
-- [Sound devices that report only every few minutes are misjudged](sparse_reports_are_misjudged.md)
 - [With whole-degree thermostats, a steered cut is misreported](steered_cut_of_coarse_inverters_misreported.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
 - [With strips in every home, a report is slightly high](strips_report_is_slightly_high.md)
@@ -84,7 +83,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In deep cold, timed holds are reported 5 to 9% low](timed_inverters_in_deep_cold_reported_low.md)
 - [A recovery from timed holds can overload three or four transformers in 100](timed_recovery_overloads_a_few_transformers.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
-- [A timed thermostat that a new owner has not heard can be booked caps](unheard_timed_thermostat_is_booked_caps.md)
 - [One wave of plans can book a new peak that only the next wave mends](waves_book_a_peak.md)
 - [Another transformer's meter, or its history, adds false headroom until it is named](wrong_meter_adds_headroom_until_named.md)
 - [Meters that are all wrong alike scale sound devices' watts](wrong_meters_scale_sound_devices.md)
@@ -102,6 +100,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An acknowledged alarm stayed so when it got worse](acknowledged_alarm_gets_worse.md)
 - [An acknowledged alarm kept the webhook failing](acknowledged_alarm_keeps_webhook_failing.md)
 - [A device that was added in a cut left its home's row unconfirmed for good](added_device_leaves_row_unconfirmed.md)
+- [Thermostats that were added to an OpenADR account stayed silent](added_thermostats_are_never_read.md)
 - [An event's `admitted_kw` could be above the mean of its steps](admitted_kw_above_its_steps.md)
 - [An alarm that had come again could be posted before its earlier self](alarm_passes_its_earlier_self.md)
 - [Every server came to doubt the time as shards moved](all_servers_doubt_time_as_shards_move.md)
@@ -111,6 +110,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Homes ran in step after an amendment and a cancel](amended_then_cancelled_homes_run_in_step.md)
 - [An amendment beside another event can leave empty rows in its settlement](amendment_beside_an_event_leaves_empty_rows.md)
 - [An amendment cut a transformer that had only visited its feeder](amendment_cuts_visiting_transformer.md)
+- [An amendment's holdout had homes that cut by their old plans](amendment_draws_homes_that_still_cut.md)
 - [An amendment drops a feeder that has changed region](amendment_drops_feeder_that_changed_region.md)
 - [An amendment dropped a transformer that had changed feeder](amendment_drops_switched_transformer.md)
 - [An amendment of the ask dropped the minimum](amendment_drops_the_minimum.md)
@@ -122,8 +122,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An amendment leaves silent homes unpaid](amendment_unpays_silent_homes.md)
 - [Callers with no token could kill a server by asking for gzip](anonymous_gzip_readers_kill.md)
 - [Callers with no token could kill a server over HTTP/2](anonymous_http2_kills.md)
+- [A bridge could answer that it had a hold which it had taken back](answer_names_a_hold_that_was_taken_back.md)
+- [The API's backup held every key in the clear](api_backup_holds_keys_in_the_clear.md)
 - [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
 - [Under protection in deep cold, `at_risk` could stand though the turns were planned again](at_risk_outlasts_new_turns.md)
+- [The weather audit diverged as preheating began](audit_loses_the_walls.md)
 - [The acceptance audit found overloads that were none, and excused too much](audit_misjudges_headroom.md)
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [Away after a lost release leaves a hold](away_after_lost_release_leaves_hold.md)
@@ -148,6 +151,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A battery was promised on a false figure for its home's load](battery_promised_on_one_reading.md)
 - [A battery's new rating scaled what it was forecast to charge and supply](battery_rating_scales_its_habit.md)
 - [A battery's supply to a silent charger was paid for](battery_supply_to_silent_car_paid.md)
+- [A silent battery that was charging when it returned was paid as if it had charged all through the cut](battery_that_returns_charging_is_overpaid.md)
 - [A server that stalled as a rotation began ended sound devices' sessions](begin_beside_pause_ends_good_sessions.md)
 - [A binding ceiling was blamed on other events](binding_ceiling_blamed_on_other_events.md)
 - [A partly blank net column dropped homes](blank_net_column_drops_homes.md)
@@ -155,8 +159,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A transformer with no region took its feeder out of the region's count](blank_region_doubles_setpoint.md)
 - [A body on a route that takes none was ignored](body_ignored_makes_real_change.md)
 - [An event showed more kW booked than were admitted](booked_more_than_admitted.md)
+- [A booked vacation let a hold pass the lowest floor](booked_vacation_passes_lowest_floor.md)
 - [Under a boost, a minimum run could heat a house over 1.5 °C above its setpoint](boosted_run_passes_ceiling.md)
 - [Heaters whose breakers had been off for hours were credited](breaker_off_heaters_credited.md)
+- [An account that root saved locked the bridge out](bridge_account_as_root_locks_bridge_out.md)
 - [A Mosquitto bridge could never log in](bridge_is_refused_in_wrong_form.md)
 - [The bridge logged a token that the cloud repeated](bridge_logs_a_repeated_token.md)
 - [A deep cut of one hour on a level load ended in a peak](brief_cut_frees_batteries_into_peak.md)
@@ -199,6 +205,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Preheated homes that are freed at once overload transformers](cancel_in_preheating_overloads_transformer.md)
 - [Preheated homes that are freed at once pass their feeder's rating](cancel_in_preheating_passes_rating.md)
 - [A cancel left protected homes free until the next routine look](cancel_leaves_gap_in_protection.md)
+- [A cancel never reached a held home that disobeyed](cancel_misses_disobeying_home.md)
 - [A cancel misses homes that overrode the peak before](cancel_misses_home_overridden_in_earlier_peak.md)
 - [A cancel missed homes that were between shards](cancel_misses_moving_home.md)
 - [A cancel misses devices that a later cut does not need](cancel_misses_tanks_and_cars.md)
@@ -213,10 +220,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancelled event showed as ended while it held 196 homes off](cancelled_event_ended_while_holding.md)
 - [An event still made up for the recovery from a cut that was cancelled](cancelled_neighbour_still_made_up_for.md)
 - [A cancelled plan held a home once its override ended](cancelled_recovery_outlasts_override.md)
+- [After `cancelled`, rows paid more than the report had](cancelled_ruling_leaves_rows_above_report.md)
 - [Cancelling a shed leaves a gap before the one that follows it](cancelled_shed_leaves_gap.md)
 - [A suspended event that was cancelled before its start later got a cut and rows](cancelled_suspension_gets_a_cut.md)
 - [A car that arrives in a cut is taken for full](car_arriving_in_cut_taken_for_full.md)
 - [A car that waited for its own timer was paid in full](car_on_a_timer_is_paid.md)
+- [Under protection, cars left short after a night's cut and an outage](cars_leave_short_after_a_cut_and_an_outage.md)
 - [Cars that were left for last made a peak before their deadline](cars_left_for_last_make_a_peak.md)
 - [A call that its ceiling refused was told that homes would grow too cold](ceiling_refusal_blames_comfort.md)
 - [A call that its ceiling refused was told that the rest was promised](ceiling_refusal_blames_other_events.md)
@@ -224,8 +233,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A raise or a confirmed extension took the kW of an extension that was being planned](change_beside_extension_promises_twice.md)
 - [An emergency cut that is changed as it takes over never does](changed_emergency_cut_never_begins_sooner.md)
 - [A new notice had the id of an old one](changed_notice_repeats_an_id.md)
+- [A change of Home Assistant's units lost the resident's setting](changed_units_lose_residents_setting.md)
 - [A shard that kept changing owner learned nothing, and misreported its cuts](changing_owners_learn_nothing.md)
 - [A charger's password was sent in the clear, and any card was accepted](charger_in_the_clear_takes_any_card.md)
+- [A charger with a password of its own could connect without TLS](charger_password_allows_ws.md)
 - [A charger whose clock goes back draws no energy](charger_with_late_clock_draws_no_energy.md)
 - [A restart drops a charger's counter](chargers_counter_dropped_at_restart.md)
 - [A charger's fault puts off its car's deadline](chargers_fault_puts_off_cars_deadline.md)
@@ -234,6 +245,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The command line could act on another event than the one named](cli_takes_another_event.md)
 - [The Go client never leaves a frozen server](client_never_leaves_frozen_server.md)
 - [The client went on past its patience](client_outlasts_its_patience.md)
+- [Holds across a clock change were an hour out](clock_change_moves_holds_by_an_hour.md)
 - [A step of the hub's clock frees a car](clock_step_frees_car.md)
 - [Three devices with no clock let plans be booked on clocks that are ahead](clockless_devices_vouch_for_wrong_time.md)
 - [A heater with no clock heated freely once its pickup ended](clockless_heater_runs_free_after_pickup.md)
@@ -242,6 +254,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A room with a coarse sensor is preheated too far](coarse_sensor_boosted_too_far.md)
 - [Coarse sensors made houses seem slow, and hid half of a wind](coarse_sensors_hide_wind.md)
 - [Coarse sensors missed a change of wind in a cut](coarse_sensors_miss_change_of_wind.md)
+- [A thermostat that reads in half degrees halved the final pay of twin heat pumps](coarse_thermostat_unholds_twins.md)
 - [A healthy cluster refused the coldest night's call](cold_call_misses_deadline.md)
 - [With no fault, a cold call raised `at_risk` on a third of transformers](cold_call_raises_at_risk.md)
 - [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
@@ -256,6 +269,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A compressor restarted without its rest](compressor_restarts_without_rest.md)
 - [Confirming an event refused its true revision](confirm_refuses_right_version.md)
 - [A confirmed call misses a new limit, and gives nothing](confirmed_call_misses_new_programme_limit.md)
+- [After a restore, timed thermostats answered nothing for 65 minutes](confirmed_cut_after_restore_holds_nobody.md)
 - [An event that a restore suspended in its cut cannot be confirmed](confirmed_event_counts_twice.md)
 - [A 409 did not say who had changed the thing](conflict_names_nobody.md)
 - [`device conform` failed a device that leaves out `at`](conform_fails_device_without_at.md)
@@ -311,6 +325,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a correction by daily files, the houses could no longer be corrected](daily_corrections_never_reach_houses.md)
 - [A meter's history that came in daily files was never judged](daily_meter_files_never_judged.md)
 - [Account numbers that had lost their zeros were taken as new accounts](damaged_account_numbers_pass.md)
+- [An encrypted backup with early damage was said not to be a backup](damaged_backup_called_no_backup.md)
 - [A damaged file makes a hub hold under the floor](damaged_file_lowers_floor.md)
 - [One bad bit in the write-ahead log dropped the changes after it](damaged_log_drops_changes_unseen.md)
 - [After a full restart, one offline feeder delayed every call and had it scaled down](dark_feeder_holds_up_calls_after_restart.md)
@@ -318,6 +333,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A day on one row was dated by its end](day_rows_dated_by_their_end.md)
 - [A day's flags were read as its energy](day_rows_flags_read_as_energy.md)
 - [Behind a dead hub, a weak heat pump's room passes its floor](dead_hub_lets_room_pass_floor.md)
+- [A dead hub was not named if its device had disobeyed](dead_hub_of_disobeying_home_is_not_named.md)
 - [Too little was reserved for a dead or stopped hub](dead_hub_reserved_too_little.md)
 - [A dead connection for entries was never opened again](dead_log_connection_unseen.md)
 - [A device that took no plans was promised again once they had ended](deaf_device_promised_again.md)
@@ -343,9 +359,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Two ditto marks swallowed the rows between them](ditto_marks_swallow_medical_rows.md)
 - [Beside a doubted device, a running minute's headroom was lowered below what had been drawn](doubt_lowers_running_minutes_headroom.md)
 - [Moving a doubted home freed its old transformer](doubted_home_moved_frees_transformer.md)
+- [Downtime used up the wait for house meters](downtime_uses_up_the_wait_for_meters.md)
 - [A guard that was written wrongly in the query was dropped](dropped_parameter_makes_real_change.md)
 - [Each alarm that the receiver is slow to refuse delays all those behind it](each_slow_refusal_delays_other_alarms.md)
 - [With no history, an early cut paid a shared meter twice](early_cut_overpays_shared_meter.md)
+- [A lower target that began with its cut ended the holdout](early_lower_target_ends_holdout.md)
+- [An early ruling paid rows that it never showed](early_ruling_takes_in_later_rows.md)
 - [A heater whose slot is before its first turn keeps a cancelled cut](early_slot_keeps_cancelled_cut.md)
 - [One lost order leaves a thermostat's schedule off](echoed_resume_leaves_schedule_off.md)
 - [One lost order leaves a water heater off](echoed_switch_order_leaves_tank_off.md)
@@ -357,6 +376,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An empty secret file kept the old secret](empty_secret_file_keeps_old_secret.md)
 - [Hours that end at :59 were paired with the wrong devices' hours](end_minute_59_shifts_history.md)
 - [The end of an order was lost on fast clocks](end_of_protection_lost_on_fast_clocks.md)
+- [Repeating an ended event made OpenLEADR opt out of all](ended_events_make_openleadr_opt_out.md)
 - [An ended order drops a cut that was called in a pickup](ended_order_drops_cut_called_in_pickup.md)
 - [An order's end freed cold homes whose recovery protection had taken over](ended_order_dumps_rescued_homes.md)
 - [Ending an order that had just been replaced ended nothing](ended_order_goes_on_under_new_number.md)
@@ -370,6 +390,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a column of watts, -9999 was learned as a reading](error_code_in_watts_is_a_reading.md)
 - [One error code had a whole history refused](error_code_refuses_history.md)
 - [In a column of watts, -9999.0 was learned as a reading](error_code_with_decimals_is_a_reading.md)
+- [The evaluator's script disagreed beside water heaters and held rows](evaluator_disagrees_beside_tanks.md)
 - [The evening of a day that is asked for all there is gives less than its promise](evening_asked_for_all_sags.md)
 - [An event's counts vanished after two weeks](event_counts_vanish_after_two_weeks.md)
 - [A device with an event's plan had no pickup schedule](event_plans_have_no_pickup.md)
@@ -399,9 +420,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A failed search is shown as no match](failed_search_shown_as_no_match.md)
 - [Read-only storage kept a stored override from being sent](failed_storage_withholds_saved_notes.md)
 - [A server whose tables could not be written stayed healthy](failed_table_writes_go_unseen.md)
+- [After a restart, a failing provider shortened no session](failing_provider_is_forgotten_at_restart.md)
 - [A failover just after a flicker halves a later cut, which is paid in full](failover_after_flicker_gives_false_echo.md)
 - [A change of owner just after an outage left homes unpaid for the whole cut](failover_after_outage_unpays_cut.md)
 - [A failover or a move changed the pay of a home that overrode while offline](failover_changes_pay_of_offline_override.md)
+- [A new control leader forgot how to steer](failover_forgets_holdouts_correction.md)
 - [A change of owner forgot the load of homes that had just left](failover_forgets_unenrolled_load.md)
 - [A new owner counted on devices that were set aside as unmeasured](failover_forgets_unmeasured_devices.md)
 - [A failover during a review ends sound sessions](failover_in_review_ends_sessions.md)
@@ -413,6 +436,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A failover under an order that stands raised `not_in_force`](failover_raises_false_not_in_force.md)
 - [A failover took up the save of a wrong time](failover_takes_save_of_wrong_time.md)
 - [A failover unmarked a release](failover_unmarks_release.md)
+- [Failing reads polled ecobee's summary too often](failures_poll_ecobee_too_often.md)
 - [An event that can give nothing goes on expecting a little](fall_to_zero_is_no_news.md)
 - [The fallback cut a compressor's run short](fallback_cuts_minimum_run.md)
 - [Plans that came back after a restore all showed as at risk](false_at_risk_after_restore.md)
@@ -429,11 +453,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A feeder's final report lost a transformer that was later switched away](final_feeder_report_loses_transformer.md)
 - [Final rows changed after a failover](final_rows_change_after_failover.md)
 - [A rename changed final rows' feeders](final_rows_change_after_rename.md)
+- [The first cut's export named the holdout of the third](first_cut_names_the_holdout_of_the_third.md)
 - [On their first evening, batteries are paid for their own supply](first_evening_pays_batteries_own_supply.md)
 - [First plans took resuming thermostats for ones that run when freed](first_plans_ignore_resuming.md)
 - [A first survey in a cut misleads the baseline](first_survey_in_a_cut_misleads.md)
 - [A sound meter's history was set aside when it came with half of its devices](first_vendors_file_condemns_sound_meter.md)
 - [`fleet import --homes a.csv --homes b.csv` dropped the first file without a word](flag_given_twice_drops_first.md)
+- [A value that was marked as none barred homes for a week](flagged_zero_bars_homes_for_a_week.md)
 - [Each break of a link made the next detour slower](flapping_link_holds_up_changes.md)
 - [A stuck sensor or a nameplate far too high gave a home the wrong baseline](flawed_device_gets_wrong_baseline.md)
 - [A flicker after an outage frees cold homes](flicker_after_outage_frees_cold_homes.md)
@@ -443,7 +469,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A flicker makes true watts count as overstated](flicker_scales_down_sound_watts.md)
 - [A plan withheld heat under 12 °C once its resident turned down](floor_under_12_after_turning_down.md)
 - [Withdrawals in a freeze carried a floor under 12 °C](floor_under_12_sent_in_freeze.md)
+- [A follower put off a shard's entries for two minutes](follower_waits_for_anothers_decision.md)
 - [force-gate named nobody when asked of a server that had never stopped](force_gate_names_nobody.md)
+- [A forced gate left a shard without its part of a confirmed target](forced_gate_drops_confirmed_target.md)
 - [A gateway whose invitation a forced gate had lost could not be removed](forced_gate_gateway_cannot_be_removed.md)
 - [After a forced gate, a shard ignored a confirmed cancel](forced_gate_leaves_shard_ahead.md)
 - [After a forced gate, a moved home's acknowledgement was missing from the record](forced_gate_loses_acknowledgement.md)
@@ -492,12 +520,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Going back twice locked a server out](going_back_twice_locks_server_out.md)
 - [Batteries that gave the grid's flow as their home's load were underpaid](grid_flow_underpays_batteries.md)
 - [Habits were an hour out for some days after the clocks changed](habits_lag_clock_change.md)
+- [A holdout that was too small to use was drawn and paid](half_a_holdout_is_drawn_and_paid.md)
 - [A receiver that takes every other post had an alarm set aside](half_down_receiver_sets_alarm_aside.md)
 - [A cut that was half withdrawn read as done](half_withdrawn_cut_reads_zero.md)
 - [A forced gate that lost nothing kept an admitted event from being armed](harmless_force_drops_promised_event.md)
 - [A header was matched by its unit, and then read in another](header_unit_matched_then_ignored.md)
+- [A healed partition drove a leader's memory to its limit](healed_partition_fills_leaders_memory.md)
 - [Heat pumps with strips give less than they did, and inverters' reports lie at the guard](heat_pump_fleets_miss_and_give_less.md)
+- [Homes that burnt gas through a cut were paid for it](heater_back_from_gas_is_paid.md)
 - [A heater that ran until its plan stopped it lost its credit if it was then switched off](heater_stopped_after_cut_unpaid.md)
+- [Rows that were held for their fuel were paid with no ruling](held_gas_rows_pay_themselves.md)
+- [Homes that were held unseen were recorded as declining](held_homes_are_recorded_as_declining.md)
 - [A held inverter was its own baseline](held_inverter_is_its_own_baseline.md)
 - [A heater with no turn and a slot in the past keeps a cancelled cut](held_past_its_slot_after_cancel.md)
 - [A resident who chooses the held setpoint is overruled for good](held_setpoint_is_undone_for_good.md)
@@ -506,7 +539,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A large history killed servers that had 1 GiB of memory](history_import_outgrows_hard_limit.md)
 - [A device's hours at over twice its rating were dropped, and counted as used](history_over_rating_counted_as_used.md)
 - [A devices' history without temperatures erased those that an earlier one gave](history_without_rooms_erases_them.md)
+- [A home that was left out was paid twice under an emergency cut](holdout_is_paid_twice_under_another_cut.md)
 - [With a holdout, a cut whose devices all rebooted offline was reported too high](holdout_misreports_offline_reboots.md)
+- [Timed holds were planned for homes that the manual said not to enrol](holds_planned_for_homes_set_too_low.md)
 - [A home could leave its permit, and be neither freed nor outstanding](home_leaves_permit_unnoticed.md)
 - [A home named Total Care 12 was skipped as a summary](home_named_like_a_total_is_skipped.md)
 - [A home was read with its old opt-outs and its new version](home_read_old_value_new_version.md)
@@ -515,9 +550,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Protected homes that an event gave no plan counted in its kW](homes_with_no_row_count_against_event.md)
 - [Homes with no history were promised more than they draw](homes_without_history_overbooked.md)
 - [A time zone that no browser knows froze open consoles](host_zone_name_freezes_console.md)
+- [Hourly meters in a half-hour time zone halved pay](hourly_meters_on_the_half_hour_halve_pay.md)
 - [Coarse totals were miscounted after a silence](hourly_totals_miscounted_after_silence.md)
 - [Heat pumps that gave an hour's mean as their watts were left cold and unpaid](hourly_watts_leave_homes_cold.md)
 - [The house-meter feed answered before it stored](house_meter_feed_answers_before_storing.md)
+- [A house meter paid a heat pump for more than it could draw](house_meter_pays_for_more_than_the_nameplate.md)
 - [House meters hide a quarter-hour that is high every day](house_meters_hide_quarter_hours.md)
 - [Zeros for house meters' missed readings lowered the forecast](house_meters_zeros_lower_forecast.md)
 - [No alarm names a home that was set back just before its cut](hub_dead_before_cut_is_not_named.md)
@@ -575,28 +612,35 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The remainder of a late, faulty history set aside its correction](late_history_sets_corrected_aside.md)
 - [A late history undid a later meter feed](late_history_undoes_feed.md)
 - [What was left of a late history replaced all that a later one had taught](late_history_wipes_house_models.md)
+- [After a cancel, idle batteries that came back late kept a neighbour held](late_idle_battery_keeps_neighbour_held.md)
 - [A slow import enrolled a home that a later one had listed as removed](late_import_enrols_removed_home.md)
 - [A late import enrolled a device that a later one had replaced](late_import_enrols_replaced_device.md)
+- [Late in a morning peak, the cut seemed to sink under its promise](late_in_a_morning_peak_the_cut_sinks.md)
 - [A late meter makes a battery export](late_meter_makes_battery_export.md)
 - [A slow meter feed undid its correction](late_meter_undoes_correction.md)
 - [One late meter reading outvoted eight devices with right clocks](late_meters_silence_right_clocks.md)
+- [A late move changed the holdout's final rows](late_move_changes_final_rows.md)
 - [A late note listed an override twice](late_note_lists_override_twice.md)
 - [An override just before its plan's end gave no heat, if an extension crossed it](late_override_gets_no_heat.md)
 - [A late note missed the settlement](late_override_note_missed_in_settlement.md)
 - [A charger's own stop, told late, strands its car](late_own_stop_strands_car.md)
+- [After a shard moved, a late meter reading replaced its correction](late_reading_undoes_correction_after_move.md)
 - [A late report from before a reset lost a later note](late_report_after_reset_loses_notes.md)
 - [Two late reports are taken for a lost memory](late_reports_taken_for_lost_memory.md)
 - [Late reports made running servers doubt a right time](late_reports_veto_running_time.md)
 - [A slow move of shards undid a later one](late_shard_move_undoes_newer.md)
 - [A slow weather feed undid a later one](late_weather_feed_undoes.md)
+- [A write on its way undid an override](late_write_undoes_an_override.md)
 - [Cancelling the later of two events left its holds in the plans](later_cancel_keeps_cut.md)
 - [A later event's homes were counted in an earlier one](later_event_counted_in_earlier.md)
 - [A cut for the night ended the evening's protection](later_event_ends_protection.md)
 - [A later event showed 0 kW booked, with all its homes armed](later_event_shows_nothing_booked.md)
+- [Later readings ended the wait for those of the cut](later_meter_readings_end_the_wait.md)
 - [An order for later hid an overload alarm](later_order_hides_overload_alarm.md)
 - [Later protection took pay off a cut that no server watched](later_protection_unpays_unwatched_cut.md)
 - [A cut that is put off pays for the one that it replaces](later_start_pays_for_the_cut_it_replaces.md)
 - [The next day's weather moved a silent home's pay](later_weather_moves_silent_homes_pay.md)
+- [A section that leaned as far as it could kept a wide holdout](leaning_section_keeps_wide_holdout.md)
 - [The gate opened without a server that was being removed, and a confirmed change was lost](leaving_server_opens_gate.md)
 - [The ledger booked more than fits after an outage](ledger_overbooks_after_outage.md)
 - [A limit that is lifted by its switch alone comes back](lifted_battery_limit_comes_back.md)
@@ -614,6 +658,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Hours on a slow time erase pay](long_slow_time_erases_pay.md)
 - [Names that pass for others were accepted](lookalike_names_accepted.md)
 - [A leader that lost packets kept its groups](lossy_leader_keeps_groups.md)
+- [A lost OpenADR answer blocked holds for a day](lost_answer_blocks_holds_for_a_day.md)
 - [An event that a forced gate lost still cut homes, if the clocks were ahead](lost_event_on_fast_clock_still_cuts.md)
 - [Devices that had lost their plans were still counted as held](lost_memory_overloads_transformer.md)
 - [After a restore, overrides were filed under the wrong event](lost_override_filed_under_old_event.md)
@@ -621,12 +666,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Heaters were set aside for following plans that a restore had lost](lost_plans_get_heaters_set_aside.md)
 - [A lost sensor hides a heater's draw](lost_sensor_hides_heaters_draw.md)
 - [A lost sensor reads as an empty tank](lost_sensor_reads_as_empty_tank.md)
+- [Overrides were dropped after a bridge's store was lost](lost_store_drops_overrides.md)
 - [A history that read low overloaded its transformer](low_history_overloads_its_transformer.md)
 - [Homes whose devices understate their draw recovered a little late](low_watts_recovers_a_little_late.md)
 - [A lower rating of booked feeders warned of nothing](lower_rating_warns_of_nothing.md)
 - [A shortfall from a lowered limit blames the forecast](lowered_limit_blames_the_forecast.md)
 - [A lower target does nothing after a restore](lowered_target_ignored_after_restore.md)
 - [A lower target moved kW to a feeder that had none](lowered_target_takes_other_events_kw.md)
+- [With OpenADR, keeping the lowest floor needed a server](lowest_floor_needs_a_server_with_openadr.md)
+- [Thermostats at their lowest allowed setting were promised](lowest_setting_is_ignored.md)
 - [What shared homes make up for one event is reported for another](make_up_is_reported_for_the_other_event.md)
 - [Outlooks that are asked for side by side never finish](many_outlooks_never_finish.md)
 - [A home that was excluded in an outage waited for the next look](medical_exclusion_in_outage_waits.md)
@@ -645,14 +693,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A mild spell stayed in the baseline](mild_spell_stays_in_baseline.md)
 - [A store without its write-ahead log started as healthy](missing_log_starts_silently.md)
 - [A missing marker file made a start delete every table](missing_marker_erases_store.md)
+- [A gap in a home's second meter was counted as a cut](missing_second_meter_counts_as_a_cut.md)
 - [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [Homes that moved to a renamed feeder were promised twice](move_after_rename_promises_twice.md)
 - [A home that changed shards just after a restart was measured twice, and stayed unconfirmed](move_after_restart_paid_twice.md)
 - [The date of a move was ignored once its account had been imported](move_date_for_present_account_ignored.md)
 - [A move in a freeze lost a home's row](move_in_freeze_loses_settlement.md)
 - [An operator's move of a home was missing from the old transformer's record](move_missing_from_old_transformer.md)
+- [A move that a restore hid until the cut's end lost the home its row](move_seen_after_restored_cut_loses_row.md)
 - [A corrected history did not reach homes that had moved](move_voids_correction.md)
+- [A home that moved just after a restore lost its row](moved_after_restore_has_no_row.md)
 - [A cut that was moved got almost nothing from timed holds](moved_cut_keeps_old_timed_holds.md)
+- [A home that was left out and then moved had no row](moved_holdout_home_has_no_row.md)
 - [A cancel did little for homes that had moved out of scope](moved_home_cancel_does_little.md)
 - [A home that moved before the cut lost its row](moved_home_loses_its_row.md)
 - [A home that changed shards was pooled in both](moved_home_pooled_in_halves.md)
@@ -677,6 +729,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A channel called "Net Usage" lost its exports twice](net_usage_rows_lose_exports_twice.md)
 - [A home's new account was not told of a booked event](new_account_is_not_told_of_booked_event.md)
 - [A new account was paid for the time in which its home had none](new_account_paid_for_time_with_none.md)
+- [New dates for a programme dropped an event's pay with no word](new_dates_drop_an_events_pay.md)
 - [Homes that were enrolled during an event were cut on top of an ask that was already whole](new_feeder_adds_to_whole_ask.md)
 - [Transformers of two regions that moved to one new feeder took the first one's region](new_feeder_merges_regions.md)
 - [Three new homes stopped a feeder from making up for another](new_home_stops_making_up.md)
@@ -685,9 +738,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Any change of a device's rating forgot its house](new_rating_forgets_house.md)
 - [New reads got 400 in an upgrade](new_reads_get_400_in_mid_upgrade.md)
 - [A change of settings counts seen time again](new_setting_counts_seen_time_again.md)
+- [Water heaters that had just connected were reported far too high](new_tanks_are_reported_far_too_high.md)
 - [Gated servers took a replaced token, and refused the new one](new_token_cannot_force_gate.md)
 - [An event expected its full kW of plans that never arrived](no_shortfall_for_plans_never_taken.md)
 - [An event expected its full kW of devices that took no plan](no_shortfall_when_devices_take_no_plans.md)
+- [A node ran under another's certificate](node_runs_under_anothers_certificate.md)
 - [Under protection, `not_in_force` was raised where nothing was changed](not_in_force_with_no_change.md)
 - [Residents were told of an extension after the event had ended](notice_of_extension_after_event_ended.md)
 - [Notices went to the next occupant](notices_go_to_future_account.md)
@@ -706,6 +761,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a backup from before level 7 was restored, a cancelled cut could be paid](old_backup_pays_cancelled_cut.md)
 - [Restoring an earlier release's backup unmarked released homes](old_backup_unmarks_release.md)
 - [A device that had ignored an earlier plan earned nothing for a cut that it kept](old_defiance_voids_later_pay.md)
+- [A worker took shards while a gateway of version 0.5 ran](old_gateway_loses_devices_to_workers.md)
 - [History older than 28 days was counted as used](old_history_counted_as_used.md)
 - [After an upgrade, any request under an old id counted as the retry](old_id_takes_any_request.md)
 - [An old import was learned again over its correction](old_import_replayed_over_newer.md)
@@ -714,11 +770,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [For a week after an outage, devices could not deny wrong clocks](old_outage_mutes_devices.md)
 - [Under a standing order, old peaks and deratings were never forgotten](old_peak_gives_room_under_protection.md)
 - [A server of the old cluster joined the restored one uninvited](old_server_joins_restored_cluster.md)
+- [A worker of the last release was given shards that it could not read](old_worker_takes_shards_it_cannot_read.md)
 - [Old zone rules started a cut an hour late](old_zone_rules_cut_an_hour_late.md)
 - [One battery hid an outage from the pickup forecast](one_battery_hides_outage_from_forecast.md)
 - [After one device had denied the time and dropped out, withdrawals freed every home at once](one_brief_witness_frees_all_homes.md)
+- [One damaged account stopped the whole bridge](one_damaged_account_stops_the_others.md)
 - [A history of some of a transformer's devices erased the draw of the others](one_devices_history_erases_the_others.md)
+- [One thermostat's new id silenced its whole OpenADR account](one_new_thermostat_id_stops_the_account.md)
 - [One phase rerated a whole bank](one_phase_row_rerates_bank.md)
+- [A yes with no groups gave a session no time back](one_refusal_ends_sound_session.md)
+- [One 429 stopped the bridge unseen](one_retry_after_stops_the_bridge_unseen.md)
 - [One search of OpenADR reports took a server past its memory](one_search_of_reports_kills_server.md)
 - [After a power cut, one wrong device clock keeps a cluster with right clocks unsure of the time](one_slow_clock_stops_cluster_after_power_cut.md)
 - [After one slow failure, the webhook posted a whole batch singly](one_slow_failure_makes_webhook_crawl.md)
@@ -784,6 +845,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An interval of a nanosecond kept a core busy for ever](openadr_tiny_interval_spins_for_ever.md)
 - [An extension with its intervals out of order cancelled the event](openadr_unordered_intervals_cancel.md)
 - [An OpenADR event whose descriptor had no objectType refused a shortening, and could be called twice](openadr_untyped_descriptor_refuses_shortening.md)
+- [A late OpenADR opt-out was not recorded](opt_out_after_an_outage_is_not_recorded.md)
 - [A date was refused where the clocks change at midnight](opt_out_date_refused_at_midnight_change.md)
 - [An opt-out kept its timed hold on a transformer that was at risk](opt_out_keeps_timed_hold.md)
 - [An opt-out of tomorrow's event took homes out of tonight's too](opt_out_tomorrow_refuses_call.md)
@@ -812,6 +874,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a derating, overridden homes raised `not_in_force`](overridden_turns_stay_outstanding.md)
 - [The end of an override cut a compressor's run short](override_end_cuts_minimum_run.md)
 - [A cancelled peak is carried out in homes that overrode the one before](override_hides_next_peak_from_its_cancel.md)
+- [An override left the home's other timed thermostat held](override_leaves_second_thermostat_held.md)
 - [An override at the thermostat left the home's tank and car held](override_leaves_tank_and_car_held.md)
 - [An override is lost as a hub's settings change](override_lost_as_settings_change.md)
 - [An override is recorded twice after a crash with no clock](override_recorded_twice_with_no_clock.md)
@@ -883,6 +946,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A kept figure held raises down](raise_capped_by_kept_figure.md)
 - [A raise could be admitted while the time was in doubt](raise_on_unwitnessed_time.md)
 - [A raise was promised on homes that tomorrow's event had used up](raise_promises_homes_of_later_event.md)
+- [A raise was promised for a minute before those that it had planned](raise_promises_minute_it_did_not_plan.md)
 - [A raise was promised on homes that had overridden](raise_promises_overridden_homes.md)
 - [An ask of 80 kW cut 350](raised_ask_cuts_four_times_over.md)
 - [An ask of 160 kW cut 303 once another event was cancelled](raised_ask_outlasts_cancelled_event.md)
@@ -896,7 +960,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A rating that is put back at once never reaches its shard](rating_put_back_is_lost.md)
 - [One feeder's rating made requests for others late](ratings_of_other_feeders_refused.md)
 - [A passing read error erased a device's memory](read_error_erases_device_memory.md)
+- [Read errors at a takeover erased every learned history](read_error_erases_learned_models.md)
 - [A read-only card leaves a home set back](read_only_card_leaves_home_held.md)
+- [OpenADR readings in two messages were refused](readings_in_two_reports_are_garbled.md)
+- [OpenADR readings with no duration were refused](readings_with_no_duration_are_garbled.md)
 - [`real-homes` recovers a few minutes late](real_homes_recover_late.md)
 - [A reboot forgets a car's deadline](reboot_forgets_cars_deadline.md)
 - [An event's rebound differed between its page and its file](rebound_differs_from_rows.md)
@@ -917,6 +984,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that was enrolled again after a restore was not doubted](reenrolled_home_not_doubted_after_restore.md)
 - [A request was refused as overtaken by one that came before it](refused_as_overtaken_by_nothing.md)
 - [A refused `event confirm` gave the wrong reason, and was recorded as confirmed](refused_confirm_misleads.md)
+- [A refused OpenADR event blocked holds for a day](refused_event_blocks_holds_for_a_day.md)
 - [What was left of a refused meter's file displaced sound loads when the devices were revised](refused_meter_file_gets_in_later.md)
 - [One refused notice stopped all others](refused_notice_stops_all_notices.md)
 - [A refusal other than `invalid_grant` left a removed admin their session](refused_refresh_keeps_removed_admin.md)
@@ -924,6 +992,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cloud that refused every removal raised no alarm of its own](refused_removal_names_no_cloud.md)
 - [The repeat of a refused removal was answered as done](refused_removal_repeated_says_done.md)
 - [A delayed copy of a refused request made the change](refused_request_repeats_as_change.md)
+- [A refused target made a cancel late](refused_target_makes_cancel_late.md)
 - [A region given as a feeder had an empty answer](region_as_feeder_gives_nothing.md)
 - [A call for one region cut another's homes](region_call_cuts_other_region.md)
 - [A gateway that was invited again kept a lost authority](reinvited_gateway_keeps_lost_authority.md)
@@ -946,6 +1015,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
 - [Releases counted on medical neighbours to give up their heat](releases_beside_medical_overload.md)
 - [Releases of homes on strips overloaded their transformer](releases_on_strips_overload.md)
+- [Releases and opt-outs overloaded a street of timed holds](releases_overload_timed_street.md)
 - [A removal that was cut short left the certificate good](removal_cut_short_keeps_certificate.md)
 - [A removal missed a person's present spelling](removal_misses_persons_present_spelling.md)
 - [A removed admin could force the gate through a server that missed the removal](removed_admin_forces_gate.md)
@@ -961,11 +1031,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A rename booked a final home again](rename_books_final_home_again.md)
 - [A rename made a doubted forecast trusted](rename_drops_weather_doubt.md)
 - [A late rename settled a silent home at nothing](rename_settles_silent_home_at_nothing.md)
+- [A renamed feeder's holdout was paid nothing](renamed_feeder_unpays_its_holdout.md)
 - [A battery's limit that is renewed in a cut is dropped](renewed_battery_limit_dropped_in_cut.md)
 - [A repeated export or weather import was recorded twice](repeat_acts_twice.md)
 - [Delivered readings that are repeated after net ones forget the exports](repeat_after_net_forgets_exports.md)
 - [A repeat did not have the first answer](repeat_gives_another_answer.md)
 - [The repeat of a call said that its start had passed](repeated_call_says_start_passed.md)
+- [A lost OpenADR cancellation restarted homes together](repeated_cancellation_restarts_homes_together.md)
 - [The printed repeat of a change to a renumbered emergency cut is refused](repeated_change_of_emergency_cut_refused.md)
 - [A repeated change is answered with a later shortfall](repeated_change_shows_later_shortfall.md)
 - [The repeat of a confirmed derating got 409](repeated_derate_is_refused.md)
@@ -990,8 +1062,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Announcing a reset recorded a note twice](reset_records_notes_twice.md)
 - [A reset got 404 and took effect](reset_refused_but_done.md)
 - [Residents were told of an event that had ended](residents_booked_for_ended_event.md)
+- [Homes under their residents' own holds were promised](residents_own_hold_is_promised.md)
 - [A respelt feeder lost its protection](respelt_feeder_loses_protection.md)
 - [A respelt feeder lost its rating](respelt_feeder_loses_rating.md)
+- [A restart after moved ends blamed the residents](restart_after_moved_ends_blames_residents.md)
 - [A restart makes the dispatcher forget a dead hub](restart_forgets_dead_hub.md)
 - [A hub's restart puts a car's deadline off](restart_puts_off_cars_deadline.md)
 - [A compressor started just before a cut was counted for a whole step of it](restart_raises_false_shortfall.md)
@@ -1017,7 +1091,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A restore on a clock that was behind left no device in doubt](restore_on_slow_clock_skips_doubt.md)
 - [After a restore, a cancelled cut was paid for](restore_pays_for_cancelled_cut.md)
 - [A late restore pays for a cut that was cancelled](restore_pays_for_cut_never_planned.md)
+- [After a restore, a cut whose target had been lowered was paid in full](restore_pays_for_lowered_target.md)
 - [After a restore, a booked peak earned nothing](restore_pays_nothing_for_booked_peak.md)
+- [A restore brought back a removed worker and a retired backup key, and did not say so](restore_readmits_unsaid.md)
 - [A restore refused a fresh volume](restore_refuses_fresh_volume.md)
 - [A restore gave out orders' numbers again](restore_reuses_order_numbers.md)
 - [A restore revived an ended order in silence](restore_revives_ended_order.md)
@@ -1026,6 +1102,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a restore, silent homes were told that they were free while a lost plan held them](restore_tells_held_homes_free.md)
 - [A lost plan was counted for a later event with the same id](restore_twice_counts_homes_armed.md)
 - [A restore that used a removed name let the removed server back in](restore_unrevokes_removed_server.md)
+- [A restored cluster dated its first backup before the one that it came from](restored_clusters_backup_dated_before_its_source.md)
 - [A restored shard threw away what devices had told it, when its clock came to be trusted](restored_owner_dropped_what_it_heard.md)
 - [A resident's setting after a cut is undone](resumed_schedule_revives_ended_hold.md)
 - [A resumed schedule leaves a hold that undoes a later setting](resumed_schedule_undoes_later_setting.md)
@@ -1053,6 +1130,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
 - [Behind a hub, a floor run was reported as heat under the plan](rounded_room_hides_floor_run.md)
 - [A history with a row only on a change was misread](rows_on_change_raise_forecast.md)
+- [An OpenADR client with RSA could not connect](rsa_client_cannot_connect.md)
+- [A ruling changed final rows, and was paid twice](ruling_changes_final_rows.md)
+- [A ruling left the holdout unpaid](ruling_leaves_the_holdout_unpaid.md)
+- [A ruling of 0 kWh offered to pay all](ruling_of_nothing_pays_all.md)
+- [A ruling paid less than it said](ruling_pays_less_than_it_says.md)
 - [The runbook for a restore did not say whose the restored files must be](runbook_restore_omits_chown.md)
 - [The runbook preferred a salvage that was older than the backup](runbook_salvage_older_than_backup.md)
 - [safe-to-stop counted on a server that was over a minute behind](safe_to_stop_counts_lagging_server.md)
@@ -1067,6 +1149,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A last disk could not be salvaged if its log was damaged before its last block](salvage_stops_at_damaged_log.md)
 - [A salvage suspended an event that had run](salvage_unbegins_finished_event.md)
 - [An amendment that changes nothing loses two thirds](same_amendment_loses_two_thirds.md)
+- [A spreadsheet's list of thermostats was refused](saved_thermostat_list_is_refused.md)
 - [A series that was scaled down could not be confirmed in the console](scaled_down_series_cannot_be_confirmed.md)
 - [A schedule is only half resumed](schedule_half_resumed.md)
 - [After a power cut, a transformer's new schedules were refused again and again](schedules_refused_together.md)
@@ -1078,6 +1161,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The report of a day's second event was off after a night setback](second_event_report_misses_echo.md)
 - [A second extension took away the first one's confirmed figure](second_extension_lowers_confirmed_figure.md)
 - [A server from an earlier forcing stopped the majority of a later one](second_forced_gate_stops_majority.md)
+- [A second move between shards changed a final row](second_move_books_recovery_twice.md)
 - [A second slip in a season raised no alarm](second_narrowing_raises_no_alarm.md)
 - [Of two who add one programme, the second replaces the first's terms](second_new_programme_replaces_first.md)
 - [A second outage starts no pickup behind a hub](second_outage_starts_no_pickup.md)
@@ -1124,6 +1208,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A derating's shortfall was put down to the forecast](shortfall_of_derating_blames_forecast.md)
 - [Signing in sent the provider's code twice](sign_in_sends_code_twice.md)
 - [Single sign-on took names that pass for others](sign_on_takes_lookalike_names.md)
+- [A silent region made every view dearer, the longer it was silent](silence_makes_views_dearer.md)
 - [After a restore, one silent device ended its transformer's protection](silent_device_ends_protection_after_restore.md)
 - [A home that was briefly silent at a cancel sat out most of the cancelled cut](silent_home_keeps_cancelled_cut.md)
 - [A silent home that changed shards and was unenrolled in one minute was paid nothing](silent_home_moved_and_removed_unpaid.md)
@@ -1147,6 +1232,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A gate that was slow to open was forced with no row in the record](slow_forced_gate_unrecorded.md)
 - [A slow import brought back a replaced battery](slow_import_undoes_replacement.md)
 - [Medical homes on slow links declined every withdrawal](slow_link_keeps_medical_home_held.md)
+- [A worker on a slow link was given a shard again and again](slow_link_to_worker_keeps_shard_ownerless.md)
 - [Exports that nobody read killed a server](slow_record_readers_kill.md)
 - [After a cut at night or in the morning, the recovery can run into the evening's load](slow_recovery_meets_the_evening.md)
 - [An alarm that the receiver was slow to refuse held up the others for minutes](slow_refusal_holds_up_alarms.md)
@@ -1171,6 +1257,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A sound device could still raise `device_forgot`](sound_device_said_to_forget.md)
 - [A day's spare columns shifted it by an hour](spare_columns_shift_every_day.md)
 - [A spared home is counted in an earlier event](spared_home_counted_in_earlier_event.md)
+- [Sound devices that report only every few minutes were misjudged](sparse_reports_are_misjudged.md)
 - [A leader whose memory was damaged could give its state to other servers](spoiled_leader_spreads_its_state.md)
 - [A stale running state hides a heater's draw](stale_idle_hides_heaters_draw.md)
 - [With OpenADR, a bridge that runs from a stale copy cancels newer holds](stale_openadr_bridge_cancels_holds.md)
@@ -1179,6 +1266,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An export that the client had given up on could pass for a whole one](stalled_export_passes_for_whole.md)
 - [A hub that stalls loses the limit of a Fronius battery's owner](stalled_fronius_loses_owners_limit.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
+- [A bridge that started from a copy blamed the residents](standby_copy_blames_residents.md)
 - [Clocks that were all ahead for seven days made retention erase recent events](standing_gap_erases_record.md)
 - [An offer that stood named events which had been replaced](standing_offer_names_old_events.md)
 - [A statement could be issued for a period that was not over](statement_issued_by_unproven_time.md)
@@ -1186,12 +1274,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A statement left out an event that retention had erased](statement_leaves_out_erased_event.md)
 - [A statement could have half of an import](statement_mixes_two_imports.md)
 - [A server that was cut off said that nothing was outstanding](status_outstanding_zero.md)
+- [A holdout steered cuts under their promises](steering_lags_behind_holdout.md)
 - [A run that was stopped early still made its next call](step_at_the_end_of_a_run.md)
 - [A shape's step hid first minutes that were promised nothing](step_hides_minutes_with_nothing.md)
 - [Stepped limits exhausted memory](stepped_limits_exhaust_memory.md)
 - [A hub that is stopped as its settings change gives nothing back](stop_after_new_settings_gives_nothing_back.md)
 - [A stopped charging session restarts after a second reconnection](stop_after_second_reconnection_is_restarted.md)
 - [A session that is stopped as the hub restarts is begun again](stop_during_restart_is_undone.md)
+- [A stop during a refresh lost ecobee's refresh token](stop_in_a_refresh_loses_the_account.md)
 - [A stopping hub gives its last order only once](stop_orders_only_once.md)
 - [A stopped backup blocked the next](stopped_backup_blocks_the_next.md)
 - [A heater that was off at the unit, or had changed to gas, was paid for a cut](stopped_heater_is_paid.md)
@@ -1214,8 +1304,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Heaters that were off at the unit took turns, and their neighbours went cold](switched_off_heaters_take_neighbours_turns.md)
 - [A hub that is shut down for a cut is paid](switched_off_hub_is_paid.md)
 - [A transformer that was switched to another feeder kept its turns](switched_transformer_ignores_protect_end.md)
+- [A take-back of several holds could remove the last one too late](take_back_removes_last_hold_late.md)
 - [Taking over from pickups committed more than a transformer's limit](take_over_commits_past_limit.md)
 - [A take-over was lost with the next plan](take_over_lost_with_next_plan.md)
+- [A takeover just after a call under protection raised its baseline](takeover_after_protected_call_overpays.md)
 - [A new owner ended the holdout for any raise](takeover_at_a_raise_ends_holdout.md)
 - [A shard waited for its takeover under its lock](takeover_waits_under_lock.md)
 - [An owner panics when a water heater leaves a transformer that changed feeder](tank_leaves_and_owner_panics.md)
@@ -1233,12 +1325,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A time that is set back by mistake ends sessions](time_set_back_ends_sessions.md)
 - [A time that was set back gave past events to new accounts](time_set_back_redates_accounts.md)
 - [Setting the time zone, or upgrading, in summer time moved every learned load an hour early](time_zone_in_summer_time_shifts_forecast.md)
+- [Only the planner kept a timed hold from a heater that follows caps](timed_hold_could_go_to_firmware.md)
 - [Baseboards on timed holds in light houses can give a third of their promise](timed_light_houses_fall_short.md)
 - [A feeder's timed limit ended in a new peak](timed_limit_ends_in_new_peak.md)
+- [A timed restart that had lost its room was not moved](timed_restart_at_risk_is_not_moved.md)
 - [With no fault, timed holds raised `at_risk` on most transformers](timed_restarts_at_risk_with_no_fault.md)
 - [Two outputs had the wrong time zone](times_in_wrong_zone.md)
 - [A file whose title had dates in it was refused](titles_with_dates_refused.md)
 - [Today's overrides count against later days](todays_overrides_count_against_later_days.md)
+- [A read-only folder lost ecobee's refresh token](token_lost_while_folder_is_read_only.md)
 - [Opt-outs for tomorrow ended a running pickup](tomorrows_opt_outs_end_running_pickup.md)
 - [In a recovery, tonight's list and the alarm `beyond_protection` disagreed](tonight_and_alarm_disagree.md)
 - [Tonight's list says that protection is on, though the order is for another day](tonight_counts_a_later_order.md)
@@ -1252,6 +1347,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A compressor with a long minimum run got turns too short to start in](turns_shorter_than_a_run.md)
 - [A schedule that shows stale twice leaves the hub's setpoint](twice_stale_schedule_leaves_hold.md)
 - [Two sound heat pumps were paid as one](twinned_heat_pumps_paid_as_one.md)
+- [Two batteries behind one hub exported by turns](two_batteries_export.md)
 - [After two cancels, homes were outstanding for the first all night](two_cancels_leave_homes_outstanding_all_night.md)
 - [Four corrected hours, days apart, threw away what a week had taught](two_corrected_hours_wipe_house_models.md)
 - [Two devices of a later generation ignored every plan](two_devices_deaf_after_second_restore.md)
@@ -1263,6 +1359,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [One or two devices with the right time stopped the cluster](two_right_witnesses_stop_cluster.md)
 - [Two servers of three could go 15 s with no leader after a hand-over failed](two_survivors_split_votes.md)
 - [A charger that ignores a TriggerMessage is never reached](unanswered_trigger_loses_charger.md)
+- [An owner that could not commit blamed devices for taking no plan](uncommitted_answers_blame_devices.md)
 - [A hold that was not seen to end becomes the resident's setting](unconfirmed_end_of_hold_loses_setting.md)
 - [A power cut with no end counted as a reduction](undated_power_cut_counted_as_reduction.md)
 - [A derating that had been undone kept medical homes held](undone_derating_blocks_medical.md)
@@ -1272,20 +1369,26 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An unenrolled home is said to have served later events](unenrolled_home_serves_later_events.md)
 - [A home that was unenrolled in a cut lost its pay to what it drew afterwards](unenrolled_home_settled_after_leaving.md)
 - [A home that overrode offline and was then unenrolled was paid as if it had obeyed](unenrolled_offline_overrider_paid.md)
+- [Unenrolling silent homes changed 900 final rows](unenrolled_silent_home_changes_final_rows.md)
 - [Unenrolling a home that an import had removed was not recorded](unenrolling_removed_home_unrecorded.md)
 - [Unenrolling changed a past event's counts](unenrolling_rewrites_past_counts.md)
 - [A home that is unenrolled or released on clocks that are behind can lose minutes that it gave](unenrolment_on_slow_clock_loses_pay.md)
 - [A home that kept its plan unheard had no row](unheard_home_gets_no_row.md)
+- [A timed thermostat that a new owner has not heard could be booked caps](unheard_timed_thermostat_is_booked_caps.md)
 - [`--unit` was ignored for a column that takes none](unit_option_ignored.md)
+- [An unknown reading kept a medical home's hold](unknown_reading_keeps_medical_hold.md)
 - [Held homes were told that they were free while the time was not known](unknown_time_tells_held_homes_free.md)
 - [Weather for zones with no transformer filled every server](unknown_weather_zones_kill_all.md)
 - [A plan sent back with unpacked caps was read as a release](unpacked_caps_read_as_release.md)
 - [A device whose hub was stopped is paid](unpaired_device_is_paid.md)
 - [One unplugging ends a charger's pauses for good](unplugged_car_ends_pauses_for_good.md)
+- [A hub that was unplugged could be paid for its time off](unplugged_hub_is_paid_for_its_time_off.md)
+- [While the time was unproven, a plan could name a restart slot that came after its first turn](unproven_minutes_misname_a_restart_slot.md)
 - [On an unproven time, a cancel was "unchanged" and a release found no plan, in mid-cut](unproven_time_drops_cancel_and_release.md)
 - [A heater that had not been seen running got turns that it could not use, until it reached its floor](unseen_heater_gets_turns_it_cannot_use.md)
 - [Time out of reach before an outage is not counted](unseen_time_before_outage_is_not_counted.md)
 - [Unseen time counts as a car's charge](unseen_time_counts_as_cars_charge.md)
+- [Timed holds that no owner watched passed for measured](unwatched_timed_holds_pass_for_measured.md)
 - [The upgrade backdated a renewed limit](upgrade_backdates_renewed_limit.md)
 - [After an upgrade, a cancel missed homes that had moved to another shard](upgrade_cancel_misses_moved_home.md)
 - [Final settlement rows changed when data of format 1 or 2 was upgraded](upgrade_changes_final_settlement.md)
@@ -1307,7 +1410,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An upgrade forgot which homes had been released](upgrade_unmarks_release.md)
 - [After an upgrade, a vendor's correction changed nothing](upgrade_voids_vendors_correction.md)
 - [A backup could not be verified from a pipe](verify_cannot_read_pipe.md)
+- [A viewer could find the holdout home by home](viewer_looks_up_the_holdout.md)
 - [A viewer could void an operator's console link](viewer_voids_console_links.md)
+- [After a flicker, a fault or a swap of cars, a car never charged](waiting_car_gets_no_second_session.md)
 - [A charger that waits for its central system never charged](waiting_charger_never_charges.md)
 - [Units that read warm were taken to have heat to spare](warm_sensor_chills_and_underpays.md)
 - [A promise ignored a forecast that had turned warmer](warmer_forecast_ignored_in_promise.md)
@@ -1331,10 +1436,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that opted out got a turn too small for its heater, and counted as done](withdrawal_gives_turns_too_small.md)
 - [A thermostat that took a withdrawal straight after a reset was held in its override](withdrawal_overtakes_news_of_reset.md)
 - [Two devices counted as four witnesses when their shard moved](witnesses_counted_twice.md)
+- [A worker kept the connections that an old authority had let in](worker_keeps_old_authoritys_connections.md)
+- [A worker whose log stalled kept a dead shard](worker_with_stalled_log_keeps_shard.md)
+- [A worker's drain was not recorded, could be undone by a late request, and hung when repeated](workers_drain_is_unguarded.md)
 - [A note dated a year ahead hid later ones](wrong_date_on_note_hides_later_notes.md)
 - [A wrong meter that looked ordinary could hide a real surge](wrong_meter_hides_a_surge.md)
 - [Heaters stayed set aside after a rating that was far too low had been corrected](wrong_rating_leaves_doubts.md)
 - [A meter's history at 2.5 times the true load was accepted with half of its devices](wrong_scale_passes_with_first_vendor.md)
+- [After a wrong time, an event and an emergency cut were both paid for the same kWh](wrong_time_pays_emergency_cut_twice.md)
 - [The hub's wss lacks OCPP's cipher suites](wss_lacks_ocpps_ciphers.md)
 - [If a leader died within seconds of the servers' start, a retry could get no clear answer](young_cluster_cannot_place_a_retry.md)
 - [A reading with no time was counted as used](zero_time_reading_counted_as_used.md)
