@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/cluster/timekeeper"
+	"northmere.example/rebound/internal/verify/knownbug"
 )
 
 // newTrustedRoom has hosts with no time service, whose clocks an administrator has chosen to trust.
@@ -98,13 +99,12 @@ func TestAnAdministratorCanPreventOrMendAWrongTimeOnTrustedHosts(t *testing.T) {
 	}
 }
 
-// Expected to fail, as an open bug: see journal/bugs/two_wrong_devices_stop_right_servers.md.
 func TestTwoDevicesThatAreWrongAlikeStillStopRightTrustedHosts(t *testing.T) {
 	for _, meters := range []bool{false, true} {
 		r := newTrustedRoom(t, 3, true)
 		r.meters = meters
-		if r.powerCut(30*time.Minute, 2, -10*time.Minute); r.keepers[0].Doubt() != timekeeper.Vetoed {
-			t.Errorf("with meters %v the fault is mended: take it out of docs/known-issues.md", meters)
-		}
+		r.powerCut(30*time.Minute, 2, -10*time.Minute)
+		doubt := r.keepers[0].Doubt()
+		knownbug.Expect(t, "two_wrong_devices_stop_right_servers", doubt == timekeeper.Vetoed, "with meters %v the doubt is %v", meters, doubt)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
@@ -74,13 +75,13 @@ func TestAHeatPumpThatRanFlatOutUntilItWasHeldIsGivenNoFreeHeat(t *testing.T) {
 	}
 }
 
-// The aim of three degrees is expected to fail: see journal/bugs/house_that_only_cooled_seems_colder.md.
 func TestAHouseThatHasOnlyCooledIsStillTakenToBeColder(t *testing.T) {
 	t.Parallel()
 	var lowest float64
 	freeHeats(50, func(degrees float64, _ bool) { lowest = min(lowest, degrees) })
-	if lowest >= -3 || lowest < -3.8 {
-		t.Errorf("a house has %.1f degrees of free heat, and -3.6 are known. If within 3, require that, and close the bug", lowest)
+	knownbug.Expect(t, "house_that_only_cooled_seems_colder", lowest < -3, "a house has %.1f degrees of free heat", lowest)
+	if lowest < -3.8 {
+		t.Error("that is worse than the -3.6 that are known")
 	}
 }
 
@@ -94,7 +95,6 @@ func TestAHeldHouseMayLoseAllItsOwnFreeHeatAndFourDegreesMore(t *testing.T) {
 	}
 }
 
-// The longer outage is expected to fail: see journal/bugs/long_outage_misleads_the_audit.md.
 func TestALongOutageInARecoveryIsStillTakenForAChangeOfWeather(t *testing.T) {
 	short.Skip(t)
 	drift := func(outage int) (degrees float64) {
@@ -117,7 +117,6 @@ func TestALongOutageInARecoveryIsStillTakenForAChangeOfWeather(t *testing.T) {
 	if drift(20) > tolerated {
 		t.Error("a short outage misleads the audit too")
 	}
-	if drift(45) <= tolerated {
-		t.Error("a long outage no longer misleads the audit: require that, and close the bug")
-	}
+	long := drift(45)
+	knownbug.Expect(t, "long_outage_misleads_the_audit", long > tolerated, "a long outage misleads the audit by %.1f °C", long)
 }

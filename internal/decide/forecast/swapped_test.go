@@ -3,12 +3,12 @@ package forecast
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-// This is expected to fail: see journal/bugs/wrong_meter_adds_headroom_until_named.md.
 func TestAQuieterStreetsMeterAddsNoHeadroom(t *testing.T) {
 	short.Skip(t)
 	s, other := newStreet(8), newStreet(16)
@@ -28,8 +28,6 @@ func TestAQuieterStreetsMeterAddsNoHeadroom(t *testing.T) {
 		other.run(1)
 		s.run(1)
 	}
-	if allowed() >= before-1000 {
-		t.Fatalf("it allows for %d W, and did for %d: require that, and try to close the bug", allowed(), before)
-	}
-	t.Logf("an hour after the swap, it allows for %d W, and did for %d. The meter's state is %q", allowed(), before, s.doubt(schema.SourceMeter).State)
+	knownbug.Expect(t, "wrong_meter_adds_headroom_until_named", allowed() < before-1000,
+		"an hour after the swap, it allows for %d W, and did for %d. The meter's state is %q", allowed(), before, s.doubt(schema.SourceMeter).State)
 }

@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
@@ -40,7 +41,6 @@ func TestWhatIsAvailableJustAfterAnotherEventDoesNotJumpAndComeBack(t *testing.T
 	}
 }
 
-// This is expected to fail: see journal/bugs/first_offer_after_an_event_is_chance.md.
 func TestTheFirstOfferJustAfterAnotherEventIsStillChance(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
@@ -57,7 +57,5 @@ func TestTheFirstOfferJustAfterAnotherEventIsStillChance(t *testing.T) {
 		next := shard.Order{Revision: 1, Start: first.End + 2, End: first.End + 62, AskPerHome: 20_000}
 		kW = append(kW, r.ask(owner.Request{Preview: &next}).Offer.Firm.KW())
 	}
-	if t.Logf("%.0f kW", kW); slices.Max(kW) < 1.25*slices.Min(kW) {
-		t.Error("it now passes: close the bug, and take it out of docs/known-issues.md")
-	}
+	knownbug.Expect(t, "first_offer_after_an_event_is_chance", slices.Max(kW) >= 1.25*slices.Min(kW), "%.0f kW", kW)
 }

@@ -5,6 +5,7 @@ import (
 
 	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -27,7 +28,7 @@ func TestACutThatIsCalledInAPickupIsPromisedAndMade(t *testing.T) {
 		outage, after int
 		ahead         protocol.Minute
 		ended, shed   bool
-		// overloads marks an expected failure: see journal/bugs/call_after_a_flicker_passes_the_limit.md.
+		// overloads marks an expected failure.
 		overloads bool
 	}{
 		{outage: 30, after: 30, ahead: 1440},
@@ -58,8 +59,8 @@ func TestACutThatIsCalledInAPickupIsPromisedAndMade(t *testing.T) {
 		}
 		before, given, after := r.meteredUntil(order.Start), drawn(uncalled)-drawn(r), r.meteredUntil(order.End+240)
 		over := max(before, after) - bookedStreetLimit
-		if c.overloads && over <= 0 {
-			t.Errorf("%+v: the limit is now kept: require that, and close the bug", c)
+		if c.overloads {
+			knownbug.Expect(t, "call_after_a_flicker_passes_the_limit", over > 0, "%+v: the limit is passed by %d W", c, over)
 		}
 		if firm < 5000 || given < float64(firm) || over > 0 && !c.overloads || over > 1000 || len(r.refused) > 0 {
 			t.Errorf("%+v: %d W were promised and %.0f given, the load reached %d W before the cut and %d after, and the ledger refused %v", c, firm, given, before, after, r.refused)
@@ -67,16 +68,14 @@ func TestACutThatIsCalledInAPickupIsPromisedAndMade(t *testing.T) {
 	}
 }
 
-// This shows an open bug: journal/bugs/pickup_refuses_tomorrows_call.md.
 func TestACallForTwoHoursIntoAPickupIsStillOfferedNothing(t *testing.T) {
 	short.Skip(t)
 	r := newPickingStreet(t, 30)
 	r.metered(10, streetOther)
 	order := r.order(1)
 	order.Start, order.End, order.AskPerHome = r.minute(120), r.minute(180), 1000
-	if firm := r.decide(order); firm >= 5000 {
-		t.Errorf("%d W are promised: add this case to those above, and close the bug", firm)
-	}
+	firm := r.decide(order)
+	knownbug.Expect(t, "pickup_refuses_tomorrows_call", firm < 5000, "%d W are promised", firm)
 }
 
 // cancelInPickup cancels a cut ten minutes after an hour's outage, which came early in its preheating.
@@ -183,7 +182,6 @@ func TestAPromiseInAPickupNeedsNeitherTheOrderNorAtShortNoticeTheLinks(t *testin
 	}
 }
 
-// This shows an open bug: journal/bugs/pickup_refuses_tomorrows_call.md.
 func TestAPickupStillRefusesACallForTheNextHours(t *testing.T) {
 	short.Skip(t)
 	for _, c := range []struct {
@@ -193,20 +191,18 @@ func TestAPickupStillRefusesACallForTheNextHours(t *testing.T) {
 		r := newPickingStreet(t, c.outage)
 		r.metered(c.after, streetOther)
 		order := r.order(1)
-		if order.Start, order.End, order.AskPerHome = r.minute(c.ahead), r.minute(c.ahead+60), 1000; r.decide(order) >= 5000 {
-			t.Errorf("%+v is promised: the bug is fixed, so move it to TestACutThatIsCalledInAPickupIsPromisedAndMade", c)
-		}
+		order.Start, order.End, order.AskPerHome = r.minute(c.ahead), r.minute(c.ahead+60), 1000
+		firm := r.decide(order)
+		knownbug.Expect(t, "pickup_refuses_tomorrows_call", firm < 5000, "%+v is promised %d W", c, firm)
 	}
 }
 
-// This shows an open bug: journal/bugs/flicker_refuses_emergency_cut.md.
 func TestAShedJustAfterAFlickerIsStillOfferedNothing(t *testing.T) {
 	short.Skip(t)
 	r := newPickingStreet(t, 1)
 	r.metered(1, streetOther)
 	order := r.order(1)
 	order.Start, order.End, order.AskPerHome, order.Shed = r.minute(2), r.minute(62), 1000, r.state.Transformers[0].ID
-	if r.decide(order) > 0 {
-		t.Error("the shed is promised: the bug is fixed, so expect that")
-	}
+	firm := r.decide(order)
+	knownbug.Expect(t, "flicker_refuses_emergency_cut", firm <= 0, "the shed is promised %d W", firm)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
@@ -25,7 +26,6 @@ func newCarStreet(t *testing.T) *rig {
 	return r
 }
 
-// The aim of at most 60 minutes over the limit is expected to fail: see journal/bugs/pickup_frees_cars_into_overload.md.
 func TestCarsQueueAfterAnOutageWithNoLinks(t *testing.T) {
 	short.Skip(t)
 	r := newCarStreet(t)
@@ -44,8 +44,9 @@ func TestCarsQueueAfterAnOutageWithNoLinks(t *testing.T) {
 			t.Fatalf("cars draw %d W", load)
 		}
 	}
-	if over <= 60 || over > 90 {
-		t.Errorf("it was over its limit for %d minutes, and 90 are known. If for at most 60, require that, and try to close the bug", over)
+	knownbug.Expect(t, "pickup_frees_cars_into_overload", over > 60, "it was over its limit for %d minutes", over)
+	if over > 90 {
+		t.Error("that is more than the 90 that are known")
 	}
 	for _, car := range cars {
 		if car.lack >= 1 {
@@ -72,16 +73,14 @@ func TestCarsWithUsualNeedsKeepTheLimitAfterAnOutageWithNoLinks(t *testing.T) {
 	}
 }
 
-// The aim that no car is held is expected to fail: see journal/bugs/ended_order_holds_cars_all_night.md.
 func TestHeatersLeaveAnEndedOrderBeforeCars(t *testing.T) {
 	r := newCarStreet(t)
 	r.protect()
 	if r.metered(135, carStreetOther); r.minutesHeld(r.minute(0), r.minute(1440)) > 0 {
 		t.Errorf("heaters are still to be held for %d minutes", r.minutesHeld(r.minute(0), r.minute(1440)))
 	}
-	if !slices.ContainsFunc(r.holders(), func(d holder) bool { return d.heldByCaps(r.minute(0), r.minute(1440)) }) {
-		t.Error("no car is held any more: require that")
-	}
+	held := slices.ContainsFunc(r.holders(), func(d holder) bool { return d.heldByCaps(r.minute(0), r.minute(1440)) })
+	knownbug.Expect(t, "ended_order_holds_cars_all_night", held, "a car is held: %t", held)
 }
 
 func TestHomesThatOverstayAnEndedOrderAreOutstanding(t *testing.T) {

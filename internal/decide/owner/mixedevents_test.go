@@ -16,6 +16,7 @@ import (
 	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
@@ -110,21 +111,20 @@ func playEvenly(t *testing.T, seed int, fail func(string, ...any)) {
 }
 
 // In these seeds houses that an event does not hold swing together by more than it promised.
-// That it then gives less is expected to fail: see journal/bugs/small_ask_beside_kept_out_homes_reported_short.md.
 func TestASmallAskThatChanceOutweighsShowsItsShortfall(t *testing.T) {
 	short.Skip(t)
-	missesAndSaysSo(t, func(seed int, fail func(string, ...any)) { playInStep(t, seed, fail) }, 602, 868, 1148, 1304, 7700147)
+	missed := missesShown(t, func(seed int, fail func(string, ...any)) { playInStep(t, seed, fail) }, 602, 868, 1148, 1304, 7700147)
+	knownbug.Expect(t, "small_ask_beside_kept_out_homes_reported_short", missed > 0, "%d promises are missed", missed)
 }
 
-// This is expected to fail in the same way: see journal/bugs/event_beside_homes_it_cannot_hold_falls_short.md.
 func TestAnEventBesideHomesThatItCannotHoldStillFallsShort(t *testing.T) {
 	short.Skip(t)
-	missesAndSaysSo(t, func(seed int, fail func(string, ...any)) { playEvenly(t, seed, fail) }, 9300024, 9301024, 9301584)
+	missed := missesShown(t, func(seed int, fail func(string, ...any)) { playEvenly(t, seed, fail) }, 9300024, 9301024, 9301584)
+	knownbug.Expect(t, "event_beside_homes_it_cannot_hold_falls_short", missed > 0, "%d promises are missed", missed)
 }
 
-// missesAndSaysSo requires a shortfall to be shown for every promise that some seeds miss, and that they still miss one.
-func missesAndSaysSo(t *testing.T, play func(seed int, fail func(string, ...any)), seeds ...int) {
-	var missed int
+// missesShown counts the promises that some seeds miss, and requires a shortfall to be shown for each.
+func missesShown(t *testing.T, play func(seed int, fail func(string, ...any)), seeds ...int) (missed int) {
 	for _, seed := range seeds {
 		play(seed, func(format string, args ...any) {
 			missed++
@@ -133,12 +133,9 @@ func missesAndSaysSo(t *testing.T, play func(seed int, fail func(string, ...any)
 			}
 		})
 	}
-	if missed == 0 {
-		t.Error("these seeds keep their promises,", mended)
-	}
+	return missed
 }
 
-// This is expected to fail: see journal/bugs/amendment_gets_less_than_cancel_and_call.md.
 func TestAnAmendmentStillGetsLessThanACancelAndACall(t *testing.T) {
 	short.Skip(t)
 	var less bool
@@ -147,9 +144,7 @@ func TestAnAmendmentStillGetsLessThanACancelAndACall(t *testing.T) {
 		x.play()
 		x.checkAmendment(seed, func(string, ...any) { less = true })
 	}
-	if !less {
-		t.Error("these amendments get as much,", mended)
-	}
+	knownbug.Expect(t, "amendment_gets_less_than_cancel_and_call", less, "an amendment gets less: %t", less)
 }
 
 const (

@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/views"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
@@ -197,16 +198,13 @@ func TestSoundDevicesThatLookOddKeepTheirOwnFigures(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it shows a fault that is still open. Once that is mended, assert the opposite.
 func TestHomesWhoseSensorsReadLowStillGiveLittle(t *testing.T) {
 	short.Skip(t)
 	got, want := oddEvening(t, 1000, false, always(func(r *protocol.Report) { r.Indoor -= 200 })), oddEvening(t, 1000, false, nil)
 	if got.named["offset_sensor"] != oddDevices || got.coldest < want.coldest-0.2 {
 		t.Errorf("they are not named, or a home is cold: %+v", got)
 	}
-	if got.paidOdd > want.paidOdd/2 {
-		t.Errorf("the fault is mended: they are paid %.1f kWh of %.1f", got.paidOdd, want.paidOdd)
-	}
+	knownbug.Expect(t, "low_sensor_gives_little", got.paidOdd <= want.paidOdd/2, "they are paid %.1f kWh of %.1f", got.paidOdd, want.paidOdd)
 }
 
 // In an automatic mode, some thermostats report the middle of their heating and cooling setpoints.

@@ -6,12 +6,12 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/protocol"
 )
 
 // These tests are expected to fail, as those of openfaults_test.go are. Each is of a tight street.
 
-// See journal/bugs/first_plans_hold_homes_at_floor.md.
 func TestFirstPlansAloneStillTakeTightStreetsPastTheirPeak(t *testing.T) {
 	const day = 22 * 60
 	usual, passed := newRig(t, 1, 20).peakQuarterHour(day), 0
@@ -25,12 +25,9 @@ func TestFirstPlansAloneStillTakeTightStreetsPastTheirPeak(t *testing.T) {
 			passed++
 		}
 	}
-	if t.Logf("%d streets of 4 pass their limit and their no-event peak", passed); passed == 0 {
-		t.Error("none does,", mended)
-	}
+	knownbug.Expect(t, "first_plans_hold_homes_at_floor", passed > 0, "%d streets of 4 pass their limit and their no-event peak", passed)
 }
 
-// See journal/bugs/garbage_devices.md.
 func TestHeatersThatReportNonsenseStillLetATightStreetPassItsLimit(t *testing.T) {
 	const otherLoad = 16_000
 	var worst protocol.Watts
@@ -63,14 +60,12 @@ func TestHeatersThatReportNonsenseStillLetATightStreetPassItsLimit(t *testing.T)
 			}
 		}
 	}
-	if worst == 0 {
-		t.Error("no limit is passed,", mended)
-	} else if worst > 2*pump {
-		t.Errorf("a limit is passed by %d W, which is more than is known", worst)
+	knownbug.Expect(t, "garbage_devices", worst > 0, "a limit is passed by %d W", worst)
+	if worst > 2*pump {
+		t.Error("that is more than is known")
 	}
 }
 
-// See journal/bugs/restore_in_preheating_keeps_cut.md.
 func TestARestoreInPreheatingStillHoldsHomesThroughTheSuspendedCut(t *testing.T) {
 	const silent, minutes = 3, 90
 	r, order, backup := newPreheatedStreet(t, 70_000, 31)
@@ -85,12 +80,11 @@ func TestARestoreInPreheatingStillHoldsHomesThroughTheSuspendedCut(t *testing.T)
 		}
 		r.run(1)
 	}
+	var longest protocol.Minute
 	for _, h := range r.homes[silent:] {
-		if held[h] >= minutes*5/6 {
-			return
-		}
+		longest = max(longest, held[h])
 	}
-	t.Error("no home in touch is held for most of the cut,", mended)
+	knownbug.Expect(t, "restore_in_preheating_keeps_cut", longest >= minutes*5/6, "a home in touch is held for %d minutes of %d", longest, minutes)
 }
 
 func usualCeiling(order *shard.Order) { order.CeilingPct = 0 }

@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -145,7 +146,6 @@ func TestAFreezeStopsNewProtectionAndItGoesOnAfterwards(t *testing.T) {
 	r.keepsLimit(180)
 }
 
-// The second half is expected to fail: see journal/bugs/protection_pauses_in_a_freeze.md.
 func TestProtectionLastsThroughALongFreeze(t *testing.T) {
 	short.Skip(t)
 	r := newTightStreet(t)
@@ -156,9 +156,7 @@ func TestProtectionLastsThroughALongFreeze(t *testing.T) {
 		t.Errorf("the load reached %d W, and a home fell to %.2f °C", night.peak, night.coldest)
 	}
 	peak := r.metered(40*60, streetOther).peak
-	if t.Logf("in the next 40 hours the load reached %d W of %d", peak, streetLimit); peak <= streetLimit {
-		t.Error("the limit was kept: require that, and try to close the bug")
-	}
+	knownbug.Expect(t, "protection_pauses_in_a_freeze", peak > streetLimit, "in the next 40 hours the load reached %d W of %d", peak, streetLimit)
 }
 
 func TestProtectionGoesOnAfterARestoreThatLostItsPlans(t *testing.T) {

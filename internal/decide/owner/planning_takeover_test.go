@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
@@ -45,7 +46,6 @@ func TestPlansThatTakeOverKeepTheLimit(t *testing.T) {
 	}
 }
 
-// Expected to fail: see journal/bugs/take_over_passes_limit.md.
 func TestPlansThatTakeOverInEveryHomeStillPassTheLimit(t *testing.T) {
 	short.Skip(t)
 	const streets, knownMean, knownMost = 10, 2800, 2*pump + 500
@@ -59,9 +59,9 @@ func TestPlansThatTakeOverInEveryHomeStillPassTheLimit(t *testing.T) {
 	if minutes > 45 {
 		t.Error("that is for too long")
 	}
-	if most := slices.Max(overs); most <= 0 {
-		t.Error("none passes it: require that, and close the bug")
-	} else if most > knownMost || mean > knownMean+pump { // a heat pump is three standard errors
+	most := slices.Max(overs)
+	knownbug.Expect(t, "take_over_passes_limit", most > 0, "the most is %d W", most)
+	if most > knownMost || mean > knownMean+pump { // a heat pump is three standard errors
 		t.Errorf("that is worse than the %d W on average, and %d at most, that are known", knownMean, knownMost)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -175,12 +176,11 @@ func TestALoweredAskLetsGoOfTheHomesThatItNoLongerNeeds(t *testing.T) {
 	}
 }
 
-// Expected to fail: see journal/bugs/lowered_ask_keeps_every_home.md.
 func TestAnAskThatIsLoweredJustAfterAMassRebootStillKeepsTooManyHomes(t *testing.T) {
 	short.Skip(t)
-	if lowered, afresh := lowerAnAsk(t, 2); lowered <= afresh+4 && lowered <= 10 {
-		t.Errorf("it takes %d homes, %s", lowered, mended)
-	} else if lowered > 18+4 {
+	lowered, afresh := lowerAnAsk(t, 2)
+	knownbug.Expect(t, "lowered_ask_keeps_every_home", lowered > afresh+4 || lowered > 10, "it takes %d homes, and %d if called afresh", lowered, afresh)
+	if lowered > 18+4 {
 		t.Errorf("it takes %d homes of 40, and 18 are known", lowered)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
@@ -137,19 +138,17 @@ func TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes(t *testing.T) {
 	}
 }
 
-// Expected to fail: a fault that is still open. Once no home in touch is held, assert that instead.
 func TestSuspendedEventStillCutsHomesBesideManySilentOnes(t *testing.T) {
 	short.Skip(t)
 	r, order := newSuspendedStreet(t, 10, 200)
 	r.run(int(order.Start - r.minute(0)))
-	if !slices.ContainsFunc(r.homes[10:], func(h *home) bool { return h.heldOff(order.Start, order.End) > 60 }) {
-		t.Error("no home in touch is held for an hour, so the fault is mended: take it out of docs/known-issues.md")
-	} else if !r.alarmed("not_in_force", "t0") {
+	held := slices.ContainsFunc(r.homes[10:], func(h *home) bool { return h.heldOff(order.Start, order.End) > 60 })
+	knownbug.Expect(t, "suspended_event_cuts_beside_many_silent", held, "a home in touch is held for an hour: %t", held)
+	if held && !r.alarmed("not_in_force", "t0") {
 		t.Error("homes are held, and no alarm says so")
 	}
 }
 
-// The aim that every home with room is spared is expected to fail: see journal/bugs/suspended_event_cuts_beside_many_silent.md.
 func TestBesideManySilentHomesASuspendedEventStillHoldsSomeThatHaveRoom(t *testing.T) {
 	short.Skip(t)
 	const silent, normal, known = 10, 1360, 3
@@ -158,8 +157,9 @@ func TestBesideManySilentHomesASuspendedEventStillHoldsSomeThatHaveRoom(t *testi
 	other, _, _ := r.state.Transformers[0].Ledger.Headroom.Parts(order.Start)
 	fit := int((r.state.Transformers[0].Limit - other - silent*pump) / normal)
 	spared := len(slices.DeleteFunc(slices.Clone(r.homes[silent:]), func(h *home) bool { return h.heldOff(order.Start, order.End) > 0 }))
-	if spared >= fit || spared < known {
-		t.Errorf("%d homes in touch are spared the cut, and %d are known to be. There is room for %d: if all those are spared, require that", spared, known, fit)
+	knownbug.Expect(t, "suspended_event_cuts_beside_many_silent", spared < fit, "%d homes in touch are spared the cut, and there is room for %d", spared, fit)
+	if spared < known {
+		t.Errorf("%d are known to be spared", known)
 	}
 }
 

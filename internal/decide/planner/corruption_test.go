@@ -11,6 +11,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -190,8 +191,8 @@ func TestCorruptDataRaisesNoHeadroomAndIsNamed(t *testing.T) {
 				}
 				rises = append(rises, compareTwins(clean, corrupt, faults)...)
 			}
-			if known && len(rises) == 0 {
-				t.Error("it now passes: take it out of slightlyLow, and of docs/known-issues.md if it is the last")
+			if known { // a seed that passes leaves slightlyLow, and the bug is mended with the last
+				knownbug.Expect(t, "slightly_low_meter_raises_headroom", len(rises) > 0, "headroom rises %d times", len(rises))
 			}
 			for _, r := range rises {
 				if !known || r.watts > worstSlightlyLow {

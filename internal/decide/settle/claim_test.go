@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/protocol"
 )
 
@@ -72,11 +73,9 @@ func TestTheRowsAddUpWhenAHomeMovesToAnotherShard(t *testing.T) {
 	}
 }
 
-// Expected to fail, as an open bug: see journal/bugs/moved_homes_provisional_rows_add_up_high.md.
 func TestTheRowsStillAddUpHighWhenAHomeMovedUnderFormat4(t *testing.T) {
-	if left := unsettledAfterAMove(func(r *row) { r.handedOn, r.brought = false, nil }); left > -0.0005 {
-		t.Errorf("the report's cut less the rows is %.4f kWh; if that is nothing, close the bug", left)
-	}
+	left := unsettledAfterAMove(func(r *row) { r.handedOn, r.brought = false, nil })
+	knownbug.Expect(t, "moved_homes_provisional_rows_add_up_high", left <= -0.0005, "the report's cut less the rows is %.4f kWh", left)
 }
 
 func unsettledAfterAMove(save func(*row)) (left float64) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/protocol"
 )
 
@@ -91,29 +92,26 @@ func TestABatterysNewLimitsOutlastACrash(t *testing.T) {
 	h.expect("they are given back", h.order.Own == changed && h.Left())
 }
 
-// This shows an open bug: see journal/bugs/long_echo_is_an_override.md.
 func TestALongEchoOfALostOrderPassesForAnOverride(t *testing.T) {
 	h := heldRoom(t)
 	h.Setpoint = celsius(2100)
-	h.expect("it does; if not, close the bug", h.run(minute).Mode == protocol.ModeOverride)
+	mode := h.run(minute).Mode
+	knownbug.Expect(t, "long_echo_is_an_override", mode == protocol.ModeOverride, "its mode is %v", mode)
 }
 
-// This shows an open bug: see journal/bugs/hub_gives_back_only_what_it_saw.md.
 func TestOnlyTheSetpointThatWasShownIsGivenBack(t *testing.T) {
 	w := wall{scale: fahrenheit, takes: stepsOf(0.5, math.Round), set: 22.5}
-	if w.follow(t, 250, func(protocol.Minute) {}); w.set != 23 {
-		t.Errorf("it is given back %g °C; if that is 22.5, close the bug", w.set)
-	}
+	w.follow(t, 250, func(protocol.Minute) {})
+	knownbug.Expect(t, "hub_gives_back_only_what_it_saw", w.set == 23, "it is given back %g °C for 22.5", w.set)
 }
 
-// This shows an open bug: see journal/bugs/devices_start_before_their_hub.md.
 func TestNothingHoldsAHeaterUntilItsHubHasStarted(t *testing.T) {
 	h := heldRoom(t)
 	h.run(200 * minute)
 	h.reboot(protocol.Hour)
 	free := h.Setpoint.Value == 2100
 	h.run(minute)
-	h.expect("it is free as the power returns, though it must wait", free && h.Setpoint.Value < 2100)
+	knownbug.Expect(t, "devices_start_before_their_hub", free && h.Setpoint.Value < 2100, "it is free as the power returns (%t), and then set to %v", free, h.Setpoint.Value)
 }
 
 func TestAHoldThatCameAlongIntoAnotherModeReturnsOnlyWithItsOwn(t *testing.T) {

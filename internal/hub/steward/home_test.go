@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/protocol"
 )
 
@@ -243,12 +244,11 @@ func TestABatteryWithNoClockMayBackUpItsHome(t *testing.T) {
 	h.expect("only its charging is limited", h.run(minute).Mode == protocol.ModeFallback && !h.order.Range.Least.Known && h.order.Range.Most.Known)
 }
 
-// This is expected to fail: see journal/bugs/hub_misses_its_own_setpoint.md.
 func TestAChangeToTheHubsOwnSetpointIsMissed(t *testing.T) {
 	h := held(t, driver.Thermostat, driver.Reading{Temperature: celsius(2000), Setpoint: celsius(2100), Scale: halves}, minute)
 	h.Setpoint = celsius(1900)
 	h.run(200 * minute)
-	h.expect("the old setting is put back; if 19 °C stays, close the bug", h.Setpoint.Value == 2100)
+	knownbug.Expect(t, "hub_misses_its_own_setpoint", h.Setpoint.Value == 2100, "the resident chose 1900, and it ends at %v", h.Setpoint.Value)
 }
 
 func TestASensorThatComesBackEndsTheFault(t *testing.T) {

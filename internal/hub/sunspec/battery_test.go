@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/protocol"
 )
 
@@ -122,15 +123,13 @@ func TestAnOutputThatMayIncludePanelsIsMarked(t *testing.T) {
 	}
 }
 
-// Expected to fail, as an open bug: see journal/bugs/polled_battery_keeps_dead_hubs_limit.md.
 func TestALimitStillRestsOnATimerThatFasterPollingKeepsRunning(t *testing.T) {
 	const polledEvery = 1 // second, by another program
 	port := open(t, "Fronius", nil)
 	own := after(t, port).Limits
 	r := after(t, port, driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](-1500)}, Own: own})
-	if mode, seconds := r.Limits.Value[0], r.Limits.Value[3]; mode == 0 || seconds <= polledEvery {
-		t.Errorf("its limits are %v; if they now end between polls, close the bug", r.Limits)
-	}
+	mode, seconds := r.Limits.Value[0], r.Limits.Value[3]
+	knownbug.Expect(t, "polled_battery_keeps_dead_hubs_limit", mode != 0 && seconds > polledEvery, "its limits are %v", r.Limits)
 }
 
 func TestATimerThatAnyMessageRestartsEndsBetweenPolls(t *testing.T) {
@@ -296,7 +295,10 @@ func TestAnOwnersTimerRunsOnInACut(t *testing.T) {
 			b.pass(20 * time.Second)
 			after(t, b)
 		}
-		if r := after(t, b, driver.Order{Serial: 2, Own: hold.Own}); r.Limits.Value != (driver.Limits{c.want, forced, 100, c.seconds}) {
+		r := after(t, b, driver.Order{Serial: 2, Own: hold.Own})
+		if wanted := r.Limits.Value == (driver.Limits{c.want, forced, 100, c.seconds}); c.seconds == 900 { // it gets its whole timer back
+			knownbug.Expect(t, "timed_battery_limit_starts_again", wanted, "%+v: it was given back %v", c, r.Limits)
+		} else if !wanted {
 			t.Errorf("%+v: it was given back %v", c, r.Limits)
 		}
 	}
@@ -313,13 +315,10 @@ func TestOnlyItsOwnerBarsABattery(t *testing.T) {
 	}
 }
 
-// This shows an open bug: see journal/bugs/dead_hub_erases_owners_limit.md.
 func TestAnOwnersLastingLimitIsPutUnderTheHubsTimer(t *testing.T) {
 	port := open(t, "Test", map[int]uint16{storCtlMod: limitsCharge, inWRte: 40})
 	r := after(t, port, driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}, Own: after(t, port).Limits})
-	if r.Limits.Value[3] == 0 {
-		t.Errorf("its limits are %v; if its owner's now outlast a dead hub, close the bug", r.Limits)
-	}
+	knownbug.Expect(t, "dead_hub_erases_owners_limit", r.Limits.Value[3] != 0, "its limits are %v", r.Limits)
 }
 
 func TestOnlyItsOwnersLimitOnSupplyIsPassedOn(t *testing.T) {

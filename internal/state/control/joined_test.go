@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -92,9 +93,10 @@ func TestHomesThatAreEnrolledLaterAddNothingToAnAskThatIsWhole(t *testing.T) {
 			}{{19, 5}, {3, 60}} {
 				c.pass(look.after)
 				before.pass(look.after)
-				// Expected to fail for new transformers: see journal/bugs/late_homes_first_plans_trimmed_late.md.
-				if excess := c.withheld(60) > before.withheld(60)*5/4; look.after == 19 && excess != (name == "transformers") {
-					t.Errorf("plans withhold %d minutes of heat in all, or %d if the homes come before the call", c.withheld(60), before.withheld(60))
+				if got, usual := c.withheld(60), before.withheld(60); look.after == 19 && name == "transformers" {
+					knownbug.Expect(t, "late_homes_first_plans_trimmed_late", got > usual*5/4, "plans withhold %d minutes of heat in all, for %d", got, usual)
+				} else if look.after == 19 && got > usual*5/4 {
+					t.Errorf("plans withhold %d minutes of heat in all, or %d if the homes come before the call", got, usual)
 				}
 				if got, usual := c.withheld(look.of), before.withheld(look.of); c.committed() != call.AskKW || got > usual*5/4 {
 					t.Errorf("sections promise %g kW and withhold %d minutes of heat in the first %d, or %d if the homes come before the call", c.committed(), got, look.of, usual)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/protocol"
 )
 
@@ -106,11 +107,9 @@ func TestTheProvidersYesGivesBackWhatItsDoubtsTookAndNoMore(t *testing.T) {
 	}
 }
 
-// Expected to fail, as an open bug: see journal/bugs/session_begun_on_wrong_time_ends_early.md.
 func TestASessionThatBeganWhileTheTimeWasSetBackStillEndsWhenThatIsPutRight(t *testing.T) {
 	c := signedIn(t, -13*protocol.Hour)
 	c.sweepAfter(protocol.OneMinute, 0)
-	if _, err := c.state.Authenticate([]byte("session"), c.now); err == nil {
-		t.Error("it has its 12 hours, so close the bug")
-	}
+	_, err := c.state.Authenticate([]byte("session"), c.now)
+	knownbug.Expect(t, "session_begun_on_wrong_time_ends_early", err != nil, "a minute later it gets %v", err)
 }

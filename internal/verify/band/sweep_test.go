@@ -3,6 +3,7 @@ package main
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 )
 
@@ -22,7 +23,7 @@ func TestDrawnCutsThatOnceMisledAreReportedNearTheTruth(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/three_reports_are_further_out.md. Once that is mended, put the seed back among those above.
+// Once this is mended, put the seed back among those above.
 func TestFrostingInvertersAreKnownToBeUnderreported(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
@@ -30,24 +31,21 @@ func TestFrostingInvertersAreKnownToBeUnderreported(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if c.near > 0 || c.said < 0.8*c.actual {
-		t.Errorf("the fault is mended, or has grown: %s reports %.2f kW a home for %.2f", name, c.said, c.actual)
+	knownbug.Expect(t, "three_reports_are_further_out", c.near <= 0, "%s reports %.2f kW a home for %.2f", name, c.said, c.actual)
+	if c.said < 0.8*c.actual {
+		t.Error("that is worse than is known")
 	}
 }
 
-// This is expected to fail: see journal/bugs/drawn_scenarios_still_misreported.md. Once that is mended, assert the opposite.
 func TestBaseboardsInSunAndWindAreKnownToBeOverreported(t *testing.T) {
 	short.Skip(t)
 	name, c, err := measureDrawn(t.TempDir(), 16025)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if c.near > 0 {
-		t.Errorf("the fault is mended: %s reports %.2f kW a home for %.2f", name, c.said, c.actual)
-	}
+	knownbug.Expect(t, "drawn_scenarios_still_misreported", c.near <= 0, "%s reports %.2f kW a home for %.2f", name, c.said, c.actual)
 }
 
-// This is expected to fail: see journal/bugs/drawn_scenarios_still_misreported.md. Once that is mended, assert the opposite.
 func TestAWindJustBeforeACutIsKnownToUpsetAQuarterHour(t *testing.T) {
 	short.Skip(t)
 	for cause, seed := range map[string]int64{"walls that are found late": 16012, "a swing that begins late": 16028} {
@@ -57,9 +55,7 @@ func TestAWindJustBeforeACutIsKnownToUpsetAQuarterHour(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if c.reported > 0 {
-				t.Errorf("the fault is mended: %s misses by %+.2f kW a home", name, c.misses)
-			}
+			knownbug.Expect(t, "drawn_scenarios_still_misreported", c.reported <= 0, "%s misses by %+.2f kW a home", name, c.misses)
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/protocol"
 )
 
@@ -35,7 +36,6 @@ func TestSkewExcusesOnlyWhatItExplains(t *testing.T) {
 	}
 }
 
-// Expected to fail, as an open bug: see journal/bugs/part_on_fast_clock_judged_late.md.
 func TestAPartOnAFastClockIsStillJudgedToAdoptLate(t *testing.T) {
 	plan := turn(1, 70)
 	adoptBy := plan.AdoptBy.Start()
@@ -45,7 +45,6 @@ func TestAPartOnAFastClockIsStillJudgedToAdoptLate(t *testing.T) {
 	for _, e := range slices.Concat(opening, sent(9, "c", plan), stored) {
 		judge.Add(e)
 	}
-	if tally, _ := judge.Finish(); tally.Violations != (Violations{StalePlanActions: 1}) {
-		t.Errorf("got %+v; if the fault is mended, take it out of docs/known-issues.md", tally.Violations)
-	}
+	tally, _ := judge.Finish()
+	knownbug.Expect(t, "part_on_fast_clock_judged_late", tally.Violations == Violations{StalePlanActions: 1}, "got %+v", tally.Violations)
 }

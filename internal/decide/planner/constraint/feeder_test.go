@@ -4,10 +4,10 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/protocol"
 )
 
-// Expected to fail: see journal/bugs/flicker_lifts_preheating_ceiling.md.
 func TestASurgeThatMayNotComeStillLiftsPreheatingsCeiling(t *testing.T) {
 	const now, preheating, recovery = 600, 0, 1
 	ceiling := func(surge protocol.Watts) []float32 {
@@ -26,7 +26,5 @@ func TestASurgeThatMayNotComeStillLiftsPreheatingsCeiling(t *testing.T) {
 	if t.Logf("the ceilings are %g kW, and %g after a flicker", calm, flickered); flickered[recovery] != calm[recovery] {
 		t.Error("it lifts the recovery's too")
 	}
-	if flickered[preheating] <= calm[preheating] {
-		t.Error("it no longer lifts preheating's: require that, and close the bug")
-	}
+	knownbug.Expect(t, "flicker_lifts_preheating_ceiling", flickered[preheating] > calm[preheating], "preheating's goes from %g to %g", calm[preheating], flickered[preheating])
 }
