@@ -76,6 +76,7 @@ func (s *service) streamLive(ctx context.Context, in *liveStreamInput) {
 		return
 	}
 	h.Header().Set("Content-Type", typeJSONLines)
+	h.Header().Set("X-Accel-Buffering", "no") // or nginx holds samples until its buffer is full
 	lines, connection := json.NewEncoder(h.ResponseWriter), http.NewResponseController(h.ResponseWriter)
 	for err == nil && lines.Encode(sample) == nil && connection.Flush() == nil {
 		sample, err = s.nextLive(ctx, in.LiveQuery, sample.At)
