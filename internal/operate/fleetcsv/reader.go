@@ -43,6 +43,8 @@ type Reader struct {
 	spellings                map[[2]string]string      // by column and loosely spelt name, the first spelling
 	meters, devices, weather *series
 	houses                   houseFiles
+	// bareDegrees says that some of the weather was read with no unit.
+	bareDegrees bool
 	// spoilt, unless nil, takes the first fault of each id in place of faults.
 	spoilt map[string]schema.RowError
 }

@@ -37,6 +37,8 @@ type row struct {
 	measure
 	exports   measure
 	unitWords map[string]string
+	// ownUnitRead is set whenever a cell or its row names the unit.
+	ownUnitRead bool
 	// unitless refuses the whole file, since not even its first reading has a unit.
 	unitless error
 	// width is how many cells each row must have, once the first is read.

@@ -39,6 +39,7 @@ func (r *row) ownUnit(column, text string) (string, unit, error) {
 	case s.stated && u != s.unit:
 		return digits, s.unit, fmt.Errorf("the unit of %s %w: its row says %s, unlike the header or the option; make them agree, or leave the row's out with map %s.unit=", column, errUnitInDoubt, name, r.table)
 	default:
+		r.ownUnitRead = true
 		return digits, u, nil
 	}
 }

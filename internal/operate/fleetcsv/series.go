@@ -29,6 +29,8 @@ type series struct {
 	twice map[int32]protocol.Minute
 	// dayEnds gives the next midnight after each that was written as a date and 00:00.
 	dayEnds map[protocol.Minute]protocol.Minute
+	// skips has the moments at which a row's time is the first that the clocks skip, and their zones.
+	skips map[protocol.Minute]*time.Location
 	// starts and energy say that its times begin their intervals, and that its power is in watt-hours.
 	starts, energy bool
 	// zone is that of the last time in twice.
@@ -38,7 +40,10 @@ type series struct {
 }
 
 func newSeries(table string) *series {
-	return &series{table: table, samples: map[string]*packed{}, twice: map[int32]protocol.Minute{}, dayEnds: map[protocol.Minute]protocol.Minute{}}
+	return &series{
+		table: table, samples: map[string]*packed{}, twice: map[int32]protocol.Minute{},
+		dayEnds: map[protocol.Minute]protocol.Minute{}, skips: map[protocol.Minute]*time.Location{},
+	}
 }
 
 // MaxZones bounds the zones of a weather file, since each costs far more memory than a row does.
@@ -53,7 +58,7 @@ var weatherTable = table{
 			row.fail("a file may have %d zones; check that this column holds the zone, or split the file", MaxZones)
 			return
 		}
-		r.weather.add(row.group("zone", zone), row, sample{power: grid.Missing, temperature: row.reading("temp_c", bounds{-70, 60}, 100)})
+		r.weather.add(row.group("zone", zone), row, sample{power: grid.Missing, temperature: row.outdoor()})
 	},
 }
 
@@ -62,7 +67,7 @@ func (all *series) add(id string, row *row, s sample) {
 	all.starts, all.energy = row.starts, row.energy
 	when, err := row.moment()
 	if err != nil && !s.blank() { // exports fill the hour that the clocks skip with blank rows
-		row.fail("%s %.60q %v", row.timeColumn, row.timeText(), err)
+		row.fail("%s %.60q %v%s", row.timeColumn, row.timeText(), err, row.reader.standardTimeHint(all.table, when.skippedIn))
 	}
 	if err != nil || row.failed {
 		return
@@ -70,6 +75,9 @@ func (all *series) add(id string, row *row, s sample) {
 	s.at, s.line = when.at, int32(row.line)
 	if when.dayEnd != 0 && !all.starts {
 		all.dayEnds[when.at] = when.dayEnd
+	}
+	if when.skippedIn != nil {
+		all.skips[when.at] = when.skippedIn
 	}
 	if when.other != 0 {
 		all.twice[s.line], all.zone = when.other, when.zone
@@ -108,7 +116,7 @@ func (r *Reader) order(all *series) []string {
 			case kept[last].blank(): // such as an archive's summary of the day
 				kept[last] = s
 			case !s.blank() && (s.power != kept[last].power || s.temperature != kept[last].temperature):
-				r.fault(all.table, int(s.line), id, "line %d has another value for the same time; keep one", kept[last].line)
+				r.fault(all.table, int(s.line), id, "line %d has another value for the same time; keep one%s", kept[last].line, r.standardTimeHint(all.table, all.skips[s.at]))
 			}
 		}
 		all.samples[id] = pack(kept)
@@ -215,17 +223,18 @@ func (r *Reader) unfold(all *series, id string, samples []sample) {
 // Weather returns the zones read, or the faults in their rows.
 func (r *Reader) Weather() ([]grid.Weather, error) {
 	var zones []grid.Weather
-	for _, zone := range r.order(r.weather) {
+	names := r.order(r.weather)
+	r.checkDegrees(names)
+	for _, zone := range names {
 		weather, samples := grid.Weather{Zone: zone}, r.weather.samples[zone].unpack()
-		for _, s := range samples {
-			if s.temperature != grid.Missing {
-				weather.Points = append(weather.Points, grid.Temperature{At: s.at, Outdoor: protocol.CentiC(s.temperature)})
-			}
+		line := int(samples[0].line)
+		if samples = slices.DeleteFunc(samples, sample.blank); len(samples) == 0 {
+			r.fault(schema.TableWeather, line, zone, "this zone has no temperatures")
 		}
-		if len(weather.Points) == 0 {
-			r.fault(schema.TableWeather, int(samples[0].line), zone, "this zone has no temperatures")
+		r.checkEnds(zone, samples)
+		for _, s := range r.withoutSpikes(samples) {
+			weather.Points = append(weather.Points, grid.Temperature{At: s.at, Outdoor: protocol.CentiC(s.temperature)})
 		}
-		r.checkEnds(zone, slices.DeleteFunc(samples, sample.blank))
 		zones = append(zones, weather)
 	}
 	if err := r.err(); err != nil || len(zones) > 0 {

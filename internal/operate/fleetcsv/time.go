@@ -42,6 +42,8 @@ type moment struct {
 	other protocol.Minute
 	// dayEnd, for a time of 00:00, is the next midnight.
 	dayEnd protocol.Minute
+	// skippedIn, unless nil, is the zone whose clocks skip the time. It is set beside an error too.
+	skippedIn *time.Location
 }
 
 // timeParser reads times as people and spreadsheets write them.
@@ -132,6 +134,10 @@ func (p timeParser) parse(text zonedText) (moment, error) {
 	wall = wall.Round(time.Minute)
 	// An interval that ends as the clocks change may be labelled by the time that it ran in.
 	found := localtime.Moments(wall, zone)
+	var skippedIn *time.Location
+	if len(found) == 0 {
+		skippedIn = zone
+	}
 	for _, before := range localtime.Moments(wall.Add(-time.Minute), zone) {
 		if at := before.Add(time.Minute); !slices.ContainsFunc(found, at.Equal) {
 			found = append(found, at)
@@ -139,9 +145,9 @@ func (p timeParser) parse(text zonedText) (moment, error) {
 	}
 	if len(found) == 0 {
 		_, err := localtime.Resolve(wall, zone)
-		return moment{}, err
+		return moment{skippedIn: skippedIn}, err
 	}
-	when := moment{at: protocol.InstantOf(found[0]).Minute(), zone: zone}
+	when := moment{at: protocol.InstantOf(found[0]).Minute(), zone: zone, skippedIn: skippedIn}
 	if wall.Hour() == 0 && wall.Minute() == 0 && !strings.Contains(text.time, "24:00") && !strings.Contains(text.time, ":59") {
 		when.dayEnd = protocol.InstantOf(localtime.StartOfDay(wall.AddDate(0, 0, 1), zone)).Minute()
 	}

@@ -1,6 +1,7 @@
 package fleetcsv
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -23,6 +24,8 @@ var (
 	zoneWord = regexp.MustCompile(`(?i:utc|gmt)(?: ?[-+]\d{1,2}(?::?\d\d)?)?|[A-Z][a-z]{3,}(?:/[A-Z][A-Za-z_-]+){1,2}\b|[A-Z]{3,}|[A-Z]?[a-z]+`)
 	// windowsZone is how Windows names a place's zone: by its offset in winter, though its times follow daylight saving.
 	windowsZone = regexp.MustCompile(`\(((?:UTC|GMT)[-+][\d:]+)\) *[A-Z]|(GMT) Standard Time`)
+	// localStandard is how weather archives say that their times ignore daylight saving.
+	localStandard = regexp.MustCompile(`(^|[^A-Za-z])LST([^A-Za-z]|$)|(?i:local[ _]standard)`)
 	// zoneTitle tells a title that gives the rows' zone from one that says when the report was made.
 	zoneTitle = regexp.MustCompile(`(?i)time[ _]?zone|times(tamps)? (are|in)\b`)
 )
@@ -83,15 +86,38 @@ func (r *Reader) zoneNamedIn(text string) *time.Location {
 			}
 		}
 	}
+	if r.times.zone != nil && localStandard.MatchString(text) {
+		return r.standardTime(r.times.zone)
+	}
 	return nil
 }
 
-// sometimesAgree reports whether two zones' clocks show the same in January or in July.
+// seasons returns a moment in January and one in July.
+func (r *Reader) seasons() (moments []protocol.Minute) {
+	for _, month := range []time.Month{time.January, time.July} {
+		moments = append(moments, protocol.InstantOf(time.Date(max(r.now.Start().Time().Year(), 2000), month, 15, 0, 0, 0, 0, time.UTC)).Minute())
+	}
+	return moments
+}
+
+// sometimesAgree reports whether two zones' clocks show the same in either season.
 func (r *Reader) sometimesAgree(a, b *time.Location) bool {
-	return slices.ContainsFunc([]time.Month{time.January, time.July}, func(month time.Month) bool {
-		at := protocol.InstantOf(time.Date(max(r.now.Start().Time().Year(), 2000), month, 15, 0, 0, 0, 0, time.UTC)).Minute()
-		return offsetAt(at, a) == offsetAt(at, b)
-	})
+	return slices.ContainsFunc(r.seasons(), func(at protocol.Minute) bool { return offsetAt(at, a) == offsetAt(at, b) })
+}
+
+// standardTime returns a zone without its daylight saving.
+func (r *Reader) standardTime(zone *time.Location) *time.Location {
+	seconds := func(at protocol.Minute) int { _, offset := at.Start().Time().In(zone).Zone(); return offset }
+	winter := slices.MinFunc(r.seasons(), func(a, b protocol.Minute) int { return seconds(a) - seconds(b) })
+	return time.FixedZone(offsetAt(winter, zone), seconds(winter))
+}
+
+// standardTimeHint ends the fault of a reading at a time that a zone's clocks skip. It is empty for a nil zone.
+func (r *Reader) standardTimeHint(table string, skippedIn *time.Location) string {
+	if skippedIn == nil {
+		return ""
+	}
+	return fmt.Sprintf(". The clocks go forward then, so the file may be in standard time all year; if so, give the option set %s.time_zone=%s", table, r.standardTime(skippedIn))
 }
 
 // inRowsZone reads a time in the zone that its row names, and says once if the option would have given another.
