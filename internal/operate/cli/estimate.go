@@ -94,7 +94,7 @@ func (e *estimateFlags) declareEvents(flags *pflag.FlagSet) {
 
 func (e *estimateFlags) declarePrices(flags *pflag.FlagSet) {
 	p := &e.terms.Prices
-	flags.Float64Var(&p.Capacity, "capacity-price", 0, "what a firm kW is worth for a year")
+	flags.Float64Var(&p.Capacity, "capacity-price", 0, "what a firm kW that lowers the peak is worth for a year")
 	flags.Float64Var(&p.Energy, "energy-price", 0, "what it is worth to move a kWh out of a peak")
 	flags.Float64Var(&p.PerKWh, "pay-per-kwh", 0, "what residents are paid for each kWh that they cut")
 	flags.Float64Var(&p.PerHome, "cost-per-home", 0, "what an enrolled home costs for a year")
@@ -127,6 +127,9 @@ func (e *estimateFlags) run(command *cobra.Command, _ []string) error {
 	}
 	if err != nil {
 		return err
+	}
+	for _, warning := range result.Warnings {
+		fmt.Fprintln(command.ErrOrStderr(), warning)
 	}
 	const pageName = "estimate.html"
 	for name, write := range map[string]func(io.Writer) error{pageName: result.WritePage, "feeders.csv": result.WriteFeeders, "transformers.csv": result.WriteTransformers} {
@@ -271,16 +274,21 @@ func sumUpEstimate(p page, e *estimate.Estimate) {
 		f.Enrolled, f.Homes, estimate.Power(f.Ours.Firm), f.Ours.Firm/float64(f.Enrolled), estimate.Power(f.Low), estimate.Power(f.High))
 	p.gap()
 	p.heading("", "PLAIN PROGRAMME", "REBOUND")
+	p.row("Promised at the call", "-", estimate.Power(f.Ours.Promised))
+	p.row("Given in the worst quarter hour", estimate.Power(f.Plain.Given), estimate.Power(f.Ours.Given))
 	p.row("Firm cut", estimate.Power(f.Plain.Firm), estimate.Power(f.Ours.Firm))
 	p.row("Peak load, "+estimate.Power(f.NoEvent.Peak)+" with no event", estimate.Power(f.Plain.Peak), estimate.Power(f.Ours.Peak))
-	p.row(grouped.Sprintf("Transformers overloaded, of %d", f.Transformers), grouped.Sprintf("%.0f", f.Plain.Added), grouped.Sprintf("%.0f", f.Ours.Added))
-	p.row("Residents who override", fmt.Sprintf("%.0f%%", f.Plain.OverrodePct), fmt.Sprintf("%.0f%%", f.Ours.OverrodePct))
-	p.row("Hours under control", f.Plain.PlanHours, f.Ours.PlanHours)
+	p.row(grouped.Sprintf("Transformers overloaded, of %d", f.Transformers), estimate.Whole(f.Plain.Added), estimate.Whole(f.Ours.Added))
+	p.row("Residents who override", estimate.Whole(f.Plain.OverrodePct)+"%", estimate.Whole(f.Ours.OverrodePct)+"%")
+	p.row("Hours under control", estimate.Tenths(f.Plain.PlanHours), estimate.Tenths(f.Ours.PlanHours))
 	if e.Money != nil {
 		p.row("Net value a year, "+e.Prices.Currency, estimate.Rounded(e.Money.Net.Plain), estimate.Rounded(e.Money.Net.Ours))
 	}
 	p.gap()
-	p.line("The plain programme %s.", e.PlainDoes)
+	p.line("Each day's firm cut is the lesser of what was promised and what was given. The plain programme %s.", e.PlainDoes)
+	if does := e.PeakDoes(); does != "" {
+		p.line("%s", does)
+	}
 	if len(e.Feeders) <= feedersSummed {
 		p.gap()
 		p.heading("FEEDER", "HOMES", "ENROLLED", "FIRM KW", "RANGE")

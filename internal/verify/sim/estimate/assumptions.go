@@ -31,6 +31,11 @@ func (f *fleet) assume(topic Topic, format string, args ...any) {
 	f.assumed = append(f.assumed, Assumption{topic, english.Sprintf(format, args...)})
 }
 
+// warn tells of something in the files that may make the whole estimate wrong.
+func (f *fleet) warn(format string, args ...any) {
+	f.warnings = append(f.warnings, english.Sprintf(format, args...))
+}
+
 // assumeHouses tells of the houses that have no history.
 func (f *fleet) assumeHouses() {
 	f.assume(Homes, "With no history of its heating, a usual house loses %.2f kW for each °C, and is kept at 20 to 22 °C day and night.", f.model.HomeModel.HeatLossKWPerC.Mean())

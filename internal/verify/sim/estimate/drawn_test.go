@@ -46,8 +46,8 @@ func termsOf(w *world.World) Terms {
 	return terms
 }
 
-// firmOf is Make's firm kW a home, without the runs that do not bear on them.
-func firmOf(t *testing.T, files *Files, terms Terms) (kw float64) {
+// givenOf is Make's worst quarter hour in kW a home, without the runs that do not bear on it.
+func givenOf(t *testing.T, files *Files, terms Terms) (kw float64) {
 	f := must(newFleet(files, &terms))
 	groups := f.sample()
 	if err := f.fit(t.Context(), files, playedIn(groups), quiet); err != nil {
@@ -60,7 +60,7 @@ func firmOf(t *testing.T, files *Files, terms Terms) (kw float64) {
 	}
 	for _, trial := range trials {
 		sum := wholeOf(groups).totalOf(trial.ours)
-		kw += f.figuresOf(&sum).Firm / float64(len(trials)*f.enrolled)
+		kw += f.figuresOf(&sum).Given / float64(len(trials)*f.enrolled)
 	}
 	return kw
 }
@@ -78,7 +78,7 @@ func TestDrawnFleetsGiveWithinFifteenPercentOfTheirEstimates(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			gave, estimate := max(*result.Events[0].Firm, 0), firmOf(t, filesOf(w), termsOf(w))
+			gave, estimate := max(*result.Events[0].Firm, 0), givenOf(t, filesOf(w), termsOf(w))
 			t.Logf("%s gave %.3f kW a home, and its estimate is %.3f: %+.0f%%", seed, gave, estimate, 100*(estimate/gave-1))
 			if math.Abs(estimate-gave) > 0.15*gave {
 				t.Fail()

@@ -193,9 +193,9 @@ func TestASampleStandsForEveryFeederOnceAndKeepsToItsSize(t *testing.T) {
 
 func TestMoneyIsThePricesTimesTheFigures(t *testing.T) {
 	e := &Estimate{Terms: usualTerms(), Fleet: Area{Enrolled: 100, Low: 80, High: 130, NoEvent: Figures{Peak: 900},
-		Ours: Figures{Firm: 100, Mean: 120, Peak: 890}, Plain: Figures{Firm: 50, Mean: 100, Peak: 920, Added: 4}}}
+		Ours: Figures{Firm: 100, Mean: 120, Peak: 760}, Plain: Figures{Firm: 50, Mean: 100, Peak: 920, Added: 4}}}
 	m := Prices{Events: 10, Capacity: 100, Energy: 0.5, PerKWh: 0.25, PerHome: 30, Transformer: 500}.value(e)
-	if m.Net.Ours != 10_000+1800-900-3000 || m.Net.Plain != 5000-2000+1500-750-3000-2000 || m.Low != m.Net.Ours-2000 || m.High != m.Net.Ours+3000 {
+	if m.Net.Ours != 10_000+1800-900-3000 || m.Net.Plain != -2000+1500-750-3000-2000 || m.Low != m.Net.Ours-2000 || m.High != m.Net.Ours+3000 {
 		t.Errorf("got %+v", m)
 	}
 	if m := (Prices{Events: 10}).value(e); m != nil {
@@ -394,8 +394,10 @@ func TestASimulatedFleetGivesWithinFifteenPercentOfTheEstimateFromItsFiles(t *te
 	terms.Dates = []time.Time{w.Run.Date.Time}
 	e := must(Make(t.Context(), files, terms, quiet))
 	gave := *result.Events[0].Firm * float64(result.Homes)
-	t.Logf("the fleet gave %.0f kW, and the estimate is %.0f, from %.0f to %.0f", gave, e.Fleet.Ours.Firm, e.Fleet.Low, e.Fleet.High)
-	if math.Abs(e.Fleet.Ours.Firm/gave-1) > 0.15 || e.BrokePromise || len(e.Builds) > 0 {
+	t.Logf("the fleet gave %.0f kW, and the estimate is %.0f", gave, e.Fleet.Ours.Given)
+	firm := min(gave, result.Events[0].Admitted*float64(result.Homes))
+	t.Logf("%.0f kW of that were promised, and the estimate is %.0f, from %.0f to %.0f", firm, e.Fleet.Ours.Firm, e.Fleet.Low, e.Fleet.High)
+	if math.Abs(e.Fleet.Ours.Given/gave-1) > 0.15 || math.Abs(e.Fleet.Ours.Firm/firm-1) > 0.15 || e.BrokePromise || len(e.Builds) > 0 {
 		t.Errorf("the estimate is %+v", e.Fleet)
 	}
 }

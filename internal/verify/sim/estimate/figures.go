@@ -25,6 +25,8 @@ type Estimate struct {
 	// Money is nil if no price was given.
 	Money       *Money
 	Assumptions []Assumption
+	// Warnings tell of what in the weather may make it wrong.
+	Warnings []string
 	// BrokePromise says that the judge found a guarantee broken in one of rebound's runs.
 	BrokePromise bool
 }
@@ -42,8 +44,11 @@ type Area struct {
 
 // Figures are one programme's. An area's cut is the mean over the days, and the rest is of the coldest.
 type Figures struct {
-	// Firm is the cut in its worst quarter hour. Peak is the highest quarter hour of load from the call on.
-	Firm, Mean, Peak float64
+	// Promised is what rebound admitted at the call, or a plain programme's ask. Given is the cut in its worst quarter hour.
+	// Firm is the lesser on each day, since a cut cannot be sold unless it is both promised and given.
+	Promised, Given, Firm float64
+	// Peak is the highest quarter hour of load from the call on.
+	Mean, Peak float64
 	// Over counts the transformers that passed their limits, and Added those that the programme made to.
 	Over, Added float64
 	// Of enrolled homes, OverrodePct overrode, and at the worst moment ColdPct were over 1 °C colder than with no event.
@@ -57,9 +62,7 @@ type Case struct {
 	Start    time.Time
 	OutdoorC float64
 	// Build is empty for the likeliest homes. Otherwise only Ours has figures, and only of the cut.
-	Build string
-	// Promised is what rebound admitted at the call.
-	Promised             float64
+	Build                string
 	NoEvent, Plain, Ours Figures
 	// These have the load in each minute from the start of the run.
 	noEvent, plain, ours series
@@ -71,7 +74,9 @@ type Transformer struct {
 	NameplateKW, LimitKW float64
 	Homes, Enrolled      int
 	NoEvent, Plain, Ours Loading
-	// These say that the programme took it past both its limit and its peak with no event.
+	// NoEventHighestPct is its highest peak in several plays with no event, whose thermostats differ only in phase. NoEvent is the first.
+	NoEventHighestPct float64
+	// These say that the programme overloads it.
 	PlainAdds, OursAdds bool
 
 	group *group
@@ -85,13 +90,13 @@ type total struct {
 }
 
 // add takes in a part, as a share of some extent. That is the part's group, or one feeder of it.
-func (t *total) add(o *outcome, p *played, of extent) {
+func (t *total) add(p *played, of extent) {
 	sample := p.group.sample
 	cutX, homesX := of.cutKW/sample.cutKW, of.enrolled/sample.enrolled
 	t.noEvent, t.cut, t.cold = t.noEvent.plus(p.noEvent, of.loadKW/sample.loadKW), t.cut.plus(p.cut, cutX), t.cold.plus(p.cold, homesX)
 	t.enrolled, t.overrode = t.enrolled+homesX*p.enrolled, t.overrode+homesX*p.overrode
 	t.coldDegreeHours, t.planHours = t.coldDegreeHours+homesX*p.coldDegreeHours, t.planHours+homesX*p.planHours
-	t.promised += cutX * p.enrolled * o.promisedKWPerHome
+	t.promised += cutX * p.promisedKW
 }
 
 func (t *total) load() series { return slices.Clone(t.noEvent).plus(t.cut, -1) }
@@ -111,7 +116,7 @@ func (s share) totalOf(outcomes []*outcome) (t total) {
 	for _, o := range outcomes {
 		for _, p := range o.parts {
 			if of, in := s[p.group]; in {
-				t.add(o, p, of)
+				t.add(p, of)
 			}
 		}
 	}
@@ -124,10 +129,13 @@ func (t *Terms) startMinute() int { return t.callMinute() + int(t.Notice.Minutes
 
 func (t *Terms) peakOf(load series) float64 { return slices.Max(load[t.callMinute():].rolling()) }
 
+func (t *Terms) duringCut(s series) series { return s[t.startMinute():][:int(t.Length.Minutes())] }
+
 func (t *Terms) figuresOf(sum *total) Figures {
-	cut := sum.cut[t.startMinute():][:int(t.Length.Minutes())]
+	cut := t.duringCut(sum.cut)
+	given := max(slices.Min(cut.rolling()), 0)
 	return Figures{
-		Firm: max(slices.Min(cut.rolling()), 0), Mean: cut.mean(), Peak: t.peakOf(sum.load()),
+		Promised: sum.promised, Given: given, Firm: min(sum.promised, given), Mean: cut.mean(), Peak: t.peakOf(sum.load()),
 		OverrodePct: 100 * sum.overrode / sum.enrolled, ColdPct: 100 * slices.Max(sum.cold) / sum.enrolled,
 		ColdDegreeHours: sum.coldDegreeHours / sum.enrolled, PlanHours: sum.planHours / sum.enrolled,
 	}
@@ -137,7 +145,7 @@ func (t *Terms) figuresOf(sum *total) Figures {
 func (f *fleet) casesOf(s share, trials []*trial) (days, builds []Case) {
 	for _, t := range trials {
 		ours := s.totalOf(t.ours)
-		c := Case{Start: t.start, OutdoorC: t.outdoorC, Promised: ours.promised, Ours: f.figuresOf(&ours)}
+		c := Case{Start: t.start, OutdoorC: t.outdoorC, Ours: f.figuresOf(&ours)}
 		if t.unknown != nil {
 			c.Build = t.unknown.String()
 			builds = append(builds, c)
@@ -151,6 +159,15 @@ func (f *fleet) casesOf(s share, trials []*trial) (days, builds []Case) {
 	return days, builds
 }
 
+// averageCut takes the nth day into the means of the cut.
+func (f *Figures) averageCut(day Figures, n int) {
+	mean := func(soFar, next float64) float64 { return soFar + (next-soFar)/float64(n) }
+	f.Promised, f.Given, f.Firm, f.Mean = mean(f.Promised, day.Promised), mean(f.Given, day.Given), mean(f.Firm, day.Firm), mean(f.Mean, day.Mean)
+}
+
+// peakFall is how far a programme lowers an area's peak. It is negative if the rebound raises it.
+func (a *Area) peakFall(f Figures) float64 { return a.NoEvent.Peak - f.Peak }
+
 // fill gives an area its figures.
 func (a *Area) fill(s share, days, builds []Case, transformers []Transformer) {
 	a.Low = math.Inf(1)
@@ -158,14 +175,10 @@ func (a *Area) fill(s share, days, builds []Case, transformers []Transformer) {
 		a.Low, a.High = min(a.Low, leastGivenX*c.Ours.Firm), max(a.High, mostGivenX*c.Ours.Firm)
 	}
 	a.NoEvent, a.Plain, a.Ours = days[0].NoEvent, days[0].Plain, days[0].Ours
-	mean := func(figure func(*Case) float64) (mean float64) {
-		for i := range days {
-			mean += figure(&days[i]) / float64(len(days))
-		}
-		return mean
+	for i, c := range days {
+		a.Plain.averageCut(c.Plain, i+1)
+		a.Ours.averageCut(c.Ours, i+1)
 	}
-	a.Plain.Firm, a.Plain.Mean = mean(func(c *Case) float64 { return c.Plain.Firm }), mean(func(c *Case) float64 { return c.Plain.Mean })
-	a.Ours.Firm, a.Ours.Mean = mean(func(c *Case) float64 { return c.Ours.Firm }), mean(func(c *Case) float64 { return c.Ours.Mean })
 	for _, t := range transformers {
 		of, in := s[t.group]
 		if !in {
@@ -214,7 +227,7 @@ func (f *fleet) conclude(groups []*group, trials []*trial, programmes []programm
 		f.assume(Grid, "Feeders with no enrolled home are not played, so their load is in no total. There are %d.", idle)
 	}
 	f.assumeTheRest(groups)
-	e.Assumptions = f.assumed
+	e.Assumptions, e.Warnings = f.assumed, f.warnings
 	return e
 }
 
@@ -226,7 +239,8 @@ func transformersOf(coldest *trial) (rows []Transformer) {
 				ours, plain := p.strains[i], coldest.plain[batch].parts[part].strains[i]
 				rows = append(rows, Transformer{
 					ID: t.ID, Feeder: t.Feeder, NameplateKW: t.Nameplate.KW(), LimitKW: t.Limit.KW(), Homes: len(t.homes), Enrolled: int(extentOf(t).enrolled),
-					NoEvent: ours.without, Plain: plain.with, Ours: ours.with, PlainAdds: plain.added, OursAdds: ours.added, group: p.group,
+					NoEvent: ours.without, NoEventHighestPct: ours.highestWithoutPct, Plain: plain.with, Ours: ours.with, group: p.group,
+					PlainAdds: overloads(plain.with, ours.highestWithoutPct), OursAdds: overloads(ours.with, ours.highestWithoutPct),
 				})
 			}
 		}

@@ -108,7 +108,7 @@ func (x *fitting) chooseWeek() error {
 	for _, start := range hours {
 		w := week{start: start}
 		for h := start; h < start+hour(weekHours); h++ {
-			if read[h] > 0 && !slices.ContainsFunc(zones, func(z zoneHomes) bool { return !covers(z.Weather, h.minute(), h.minute()+60) }) {
+			if read[h] > 0 && allCover(zones, x.timeOf(h), x.timeOf(h+1), longestGap) {
 				w.readings += read[h]
 			}
 		}
@@ -132,7 +132,7 @@ func (x *fitting) chooseWeek() error {
 
 func (x *fitting) forgetHoursWithoutWeather(zones []zoneHomes) {
 	for h := x.start; h < x.start+hour(weekHours); h++ {
-		if !slices.ContainsFunc(zones, func(z zoneHomes) bool { return !covers(z.Weather, h.minute(), h.minute()+60) }) {
+		if allCover(zones, x.timeOf(h), x.timeOf(h+1), longestGap) {
 			continue
 		}
 		for _, r := range x.readings {

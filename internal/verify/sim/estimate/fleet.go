@@ -41,7 +41,8 @@ type fleet struct {
 	// measured counts the homes whose heating was fitted to their own history.
 	measured int
 
-	assumed []Assumption
+	assumed  []Assumption
+	warnings []string
 }
 
 type feeder struct {

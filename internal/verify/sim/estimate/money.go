@@ -5,7 +5,7 @@ type Prices struct {
 	Currency string
 	// Events is how many cuts a year has.
 	Events int
-	// Capacity is a firm kW's worth for a year, which a kW of new peak costs too, and Energy that of a kWh moved out of a cut.
+	// Capacity is a year's worth of a firm kW that lowers the peak, which a kW of new peak costs too, and Energy that of a kWh moved out of a cut.
 	Capacity, Energy float64
 	// PerHome is an enrolled home's cost for a year, and PerKWh what residents are paid for their cuts.
 	PerHome, PerKWh float64
@@ -38,7 +38,9 @@ func (p Prices) value(e *Estimate) *Money {
 	kWh := func(f Figures) float64 { return max(f.Mean, 0) * e.Length.Hours() * float64(p.Events) }
 	perKWh := english.Sprintf("a kWh, in %d events", p.Events)
 	add("Capacity", p.Capacity, 1, "a firm kW", func(f Figures) float64 { return f.Firm })
-	add("A new peak after the cut", p.Capacity, -1, "a kW above the peak with no event", func(f Figures) float64 { return max(f.Peak-e.Fleet.NoEvent.Peak, 0) })
+	lowering := func(f Figures, firm float64) float64 { return min(firm, max(e.Fleet.peakFall(f), 0)) }
+	add("Capacity that leaves the peak as high", p.Capacity, -1, "a firm kW by which the peak does not fall", func(f Figures) float64 { return f.Firm - lowering(f, f.Firm) })
+	add("A new peak after the cut", p.Capacity, -1, "a kW above the peak with no event", func(f Figures) float64 { return max(-e.Fleet.peakFall(f), 0) })
 	add("Energy moved out of peaks", p.Energy, 1, perKWh, kWh)
 	add("Residents' pay", p.PerKWh, -1, perKWh, kWh)
 	add("Enrolment", p.PerHome, -1, "an enrolled home", func(Figures) float64 { return float64(e.Fleet.Enrolled) })
@@ -46,6 +48,10 @@ func (p Prices) value(e *Estimate) *Money {
 	if len(m.Lines) == 0 {
 		return nil
 	}
-	m.Low, m.High = m.Net.Ours+p.Capacity*(e.Fleet.Low-e.Fleet.Ours.Firm), m.Net.Ours+p.Capacity*(e.Fleet.High-e.Fleet.Ours.Firm)
+	ours := e.Fleet.Ours
+	netAt := func(firm float64) float64 {
+		return m.Net.Ours + p.Capacity*(lowering(ours, firm)-lowering(ours, ours.Firm))
+	}
+	m.Low, m.High = netAt(e.Fleet.Low), netAt(e.Fleet.High)
 	return m
 }

@@ -1,6 +1,7 @@
 package estimate
 
 import (
+	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/verify/judge"
@@ -11,7 +12,7 @@ import (
 const (
 	// quarterHour is the length of every rolling mean, as it is the judge's.
 	quarterHour = 15
-	// A programme overloads a transformer if it passes both its limit and this share of its peak with no event. It is the judge's rule.
+	// A programme overloads a transformer if it passes both its limit and this share of its highest peak with no event. It is the judge's rule.
 	overTwins = 1.05
 )
 
@@ -60,17 +61,16 @@ func (s series) mean() (mean float64) {
 
 // outcome is what one programme did with one batch.
 type outcome struct {
-	parts             []*played
-	promisedKWPerHome float64
-	brokePromise      bool
+	parts        []*played
+	brokePromise bool
 }
 
 // played is one part's share of an outcome.
 type played struct {
 	part
 	// noEvent is the load of the homes' twins, and cut how far below that they drew. cold counts homes.
-	noEvent, cut, cold series
-	enrolled           float64
+	noEvent, cut, cold   series
+	enrolled, promisedKW float64
 	// These are sums over the enrolled homes.
 	overrode, coldDegreeHours, planHours float64
 	strains                              []strain // by transformer
@@ -78,8 +78,13 @@ type played struct {
 
 // strain is how hard a transformer was worked from the call on, with the programme and with no event.
 type strain struct {
-	with, without Loading
-	added         bool
+	with, without     Loading
+	highestWithoutPct float64
+}
+
+// overloads is the one rule for the counts, the marks and the money.
+func overloads(with Loading, highestWithoutPct float64) bool {
+	return with.PeakPct > max(100, overTwins*highestWithoutPct)
 }
 
 // Loading is a transformer's worst quarter hour, and its time over its limit.
@@ -90,7 +95,7 @@ type Loading struct {
 
 func loadingOf(load []protocol.Watts, limit protocol.Watts) (l Loading) {
 	for _, kw := range seriesOf(load).rolling() {
-		l.PeakPct = max(l.PeakPct, 100*kw/limit.KW())
+		l.PeakPct = max(l.PeakPct, math.Round(1000*kw/limit.KW())/10) // as it is printed, so that a reader can check the rule
 		if kw > limit.KW() {
 			l.MinutesOver++
 		}
@@ -98,23 +103,41 @@ func loadingOf(load []protocol.Watts, limit protocol.Watts) (l Loading) {
 	return l
 }
 
-// newOutcome keeps what the estimate needs of a run, whose call came in the given minute.
-func newOutcome(b *batch, truths []*judge.Truth, result *judge.Result, call int) *outcome {
-	o := &outcome{promisedKWPerHome: result.Events[0].Admitted, brokePromise: !result.PromisesHeld()}
+// newOutcome keeps what the estimate needs of a run.
+func (r *run) newOutcome(truths []*judge.Truth, result *judge.Result) *outcome {
+	o := &outcome{brokePromise: !result.PromisesHeld()}
 	inOrder := make([]*judge.Truth, len(truths))
 	for _, truth := range truths {
 		number, _ := world.ParseTransformer(truth.Transformer)
 		inOrder[number] = truth
 	}
-	for _, part := range b.parts {
+	for _, part := range r.batch.parts {
 		p := &played{part: part}
 		for _, t := range part.transformers {
-			p.add(t, inOrder[0], call)
+			p.add(t, inOrder[0], r.callMinute())
 			inOrder = inOrder[1:]
 		}
 		o.parts = append(o.parts, p)
 	}
+	promised := r.ask()
+	if r.options.Strategy == judge.StrategyLedger {
+		promised = result.Events[0].Admitted
+	}
+	r.sharePromise(o.parts, promised)
 	return o
+}
+
+// sharePromise divides a call's promise among its parts by what they gave, since their homes may differ widely.
+func (t *Terms) sharePromise(parts []*played, kwPerHome float64) {
+	const leastKWPerHome = 1e-6
+	weight := func(p *played) float64 { return max(t.duringCut(p.cut).mean(), leastKWPerHome*p.enrolled) }
+	var promised, weights float64
+	for _, p := range parts {
+		promised, weights = promised+kwPerHome*p.enrolled, weights+weight(p)
+	}
+	for _, p := range parts {
+		p.promisedKW = promised * weight(p) / weights
+	}
 }
 
 func (p *played) add(t *transformer, truth *judge.Truth, call int) {
@@ -134,7 +157,5 @@ func (p *played) add(t *transformer, truth *judge.Truth, call int) {
 	for _, twin := range truth.Twins {
 		twinPeaks = append(twinPeaks, loadingOf(twin[call:], t.Limit).PeakPct)
 	}
-	s := strain{with: loadingOf(truth.Load[call:], t.Limit), without: loadingOf(truth.Twins[0][call:], t.Limit)}
-	s.added = s.with.PeakPct > max(100, overTwins*slices.Max(twinPeaks))
-	p.strains = append(p.strains, s)
+	p.strains = append(p.strains, strain{loadingOf(truth.Load[call:], t.Limit), loadingOf(truth.Twins[0][call:], t.Limit), slices.Max(twinPeaks)})
 }

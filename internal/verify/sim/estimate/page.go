@@ -17,17 +17,21 @@ var pageSource string
 
 var page = template.Must(template.New("estimate").Funcs(template.FuncMap{
 	"power": Power, "rounded": Rounded, "words": inWords,
-	"whole":  func(v any) string { return english.Sprintf("%.0f", whole(v)) },
-	"tenths": func(v float64) string { return english.Sprintf("%.1f", math.Round(10*v)/10+0) },
+	"whole":  Whole,
+	"tenths": Tenths,
 	"each":   func(kw float64, homes int) string { return english.Sprintf("%.2f", kw/float64(max(homes, 1))) },
 }).Parse(chart.Template + pageSource))
 
-func whole(v any) float64 {
+// Whole writes an int, or a float64 to the nearest one.
+func Whole(v any) string {
 	if n, isInt := v.(int); isInt {
-		return float64(n)
+		v = float64(n)
 	}
-	return math.Round(v.(float64)) + 0
+	return english.Sprintf("%.0f", math.Round(v.(float64))+0)
 }
+
+// Tenths writes a figure with one decimal.
+func Tenths(v float64) string { return english.Sprintf("%.1f", math.Round(10*v)/10+0) }
 
 // Rounded writes a figure to three digits, which is already more than an estimate knows.
 func Rounded(v float64) string {
@@ -44,6 +48,22 @@ func Power(kw float64) string {
 		return english.Sprintf("%.1f MW", kw/1000)
 	}
 	return Rounded(kw) + " kW"
+}
+
+// PeakDoes says what rebound does to the peak, if that is less than its firm cut suggests.
+func (e *Estimate) PeakDoes() string {
+	fall := e.Fleet.peakFall(e.Fleet.Ours)
+	if math.Round(fall) >= math.Round(e.Fleet.Ours.Firm) {
+		return ""
+	}
+	does := "leaves the peak as it is"
+	if math.Round(fall) > 0 {
+		does = "lowers the peak by only " + Power(fall)
+	} else if math.Round(fall) < 0 {
+		does = "raises the peak by " + Power(-fall)
+	}
+	return english.Sprintf("rebound %s, and firm kW earn the capacity price only as far as the peak falls. Recovery may take each feeder to %g%% of its peak with no event. "+
+		"For a lower peak, try a lower --rebound-ceiling-pct, or a cut that covers more of the peak.", does, cmp.Or(e.CeilingPct, 100))
 }
 
 // transformersShown is the length of the page's list. The CSV has the rest.

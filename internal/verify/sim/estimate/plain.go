@@ -40,12 +40,12 @@ func (f *fleet) plainProgrammes(ctx context.Context, groups []*group, batches []
 			return nil, err
 		}
 		all := wholeOf(groups).totalOf(outcomes)
-		setback.Share = min(marginX*f.AskKWPerHome*all.enrolled/f.figuresOf(&all).Firm, 1)
+		setback.Share = min(marginX*f.AskKWPerHome*all.enrolled/f.figuresOf(&all).Given, 1)
 	}
 	return []programme{shaped, {"switches heating off, and restarts each home at random within an hour", virtual.Options{Strategy: virtual.RandomDelay}}}, nil
 }
 
-// choosePlain keeps the programme with more firm kW, up to the ask, less any by which it raises the peak. It returns what that one does.
+// choosePlain keeps the programme with more firm kW, less any by which it raises the peak. It returns what that one does.
 func (f *fleet) choosePlain(programmes []programme, whole share, trials []*trial) string {
 	use := func(p int) {
 		for _, t := range trials {
@@ -60,7 +60,7 @@ func (f *fleet) choosePlain(programmes []programme, whole share, trials []*trial
 		days, _ := f.casesOf(whole, trials)
 		a := &areas[p]
 		a.fill(whole, days, nil, transformersOf(trials[0]))
-		worth[p] = min(a.Plain.Firm, f.ask()*float64(f.enrolled)) - max(a.Plain.Peak-a.NoEvent.Peak, 0)
+		worth[p] = a.Plain.Firm + min(a.peakFall(a.Plain), 0)
 	}
 	best := slices.Index(worth, slices.Max(worth))
 	use(best)
@@ -68,7 +68,7 @@ func (f *fleet) choosePlain(programmes []programme, whole share, trials []*trial
 		"It is the better of two, by firm kW less any new peak, and %s.", programmes[best].does)
 	for p, a := range areas {
 		if p != best {
-			f.assume(Method, "The other %s. It gives %s, peaks at %s, and overloads %.0f transformers.", programmes[p].does, Power(a.Plain.Firm), Power(a.Plain.Peak), a.Plain.Added)
+			f.assume(Method, "The other %s. It gives %s, peaks at %s, and overloads %s transformers.", programmes[p].does, Power(a.Plain.Firm), Power(a.Plain.Peak), Whole(a.Plain.Added))
 		}
 	}
 	return programmes[best].does

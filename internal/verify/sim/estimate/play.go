@@ -169,7 +169,7 @@ func (r *run) play(ctx context.Context, gauge *gauge) error {
 			return fmt.Errorf("playing %s: the dispatcher answered: %s", r.trial.start.Format(time.DateOnly), exchange.Error)
 		}
 	}
-	*r.outcome = newOutcome(r.batch, truths, result, r.callMinute())
+	*r.outcome = r.newOutcome(truths, result)
 	return nil
 }
 

@@ -75,6 +75,8 @@ func (e *Estimate) WriteFeeders(w io.Writer) error {
 	both("cold_homes_pct", func(f Figures) float64 { return f.ColdPct })
 	both("cold_degree_hours_per_home", func(f Figures) float64 { return f.ColdDegreeHours })
 	both("hours_under_control_per_home", func(f Figures) float64 { return f.PlanHours })
+	add("promised_kw", func(a *Area) float64 { return a.Ours.Promised })
+	both("worst_quarter_hour_kw", func(f Figures) float64 { return f.Given })
 	return writeSheet(w, e.Feeders, columns)
 }
 
@@ -95,5 +97,6 @@ func (e *Estimate) WriteTransformers(w io.Writer) error {
 		{"minutes_over", func(t *Transformer) any { return t.Ours.MinutesOver }},
 		{"minutes_over_plain", func(t *Transformer) any { return t.Plain.MinutesOver }},
 		{"minutes_over_no_event", func(t *Transformer) any { return t.NoEvent.MinutesOver }},
+		{"highest_peak_pct_no_event", func(t *Transformer) any { return t.NoEventHighestPct }},
 	})
 }
