@@ -390,6 +390,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a column of watts, -9999 was learned as a reading](error_code_in_watts_is_a_reading.md)
 - [One error code had a whole history refused](error_code_refuses_history.md)
 - [In a column of watts, -9999.0 was learned as a reading](error_code_with_decimals_is_a_reading.md)
+- [The estimate credited capacity while the peak stayed as high](estimate_credits_a_peak_that_stays.md)
+- [The estimate's firm kW were above every call's promise](estimate_is_above_its_promises.md)
+- [The estimate's count of overloads did not follow from its table](estimate_overloads_differ_from_its_table.md)
+- [The estimate's words on residents contradicted its table](estimate_says_control_is_longer.md)
 - [The evaluator's script disagreed beside water heaters and held rows](evaluator_disagrees_beside_tanks.md)
 - [The evening of a day that is asked for all there is gives less than its promise](evening_asked_for_all_sags.md)
 - [An event's counts vanished after two weeks](event_counts_vanish_after_two_weeks.md)
@@ -415,6 +419,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An extension changed a shortfall's cause to `forecast`](extension_erases_shortfall_cause.md)
 - [An extension into an opt-out cut the home all the same](extension_ignores_opt_out.md)
 - [An extension's dry run left out a recovery in its scope](extensions_dry_run_ignores_recovery.md)
+- [A winter in °F was read as °C](fahrenheit_winter_is_read_as_celsius.md)
 - [A backup that could not be saved counted as taken](failed_backup_counts_as_taken.md)
 - [A restore that filled its disk could not be tried again](failed_restore_blocks_retry.md)
 - [A failed search is shown as no match](failed_search_shown_as_no_match.md)
@@ -459,6 +464,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A first survey in a cut misleads the baseline](first_survey_in_a_cut_misleads.md)
 - [A sound meter's history was set aside when it came with half of its devices](first_vendors_file_condemns_sound_meter.md)
 - [`fleet import --homes a.csv --homes b.csv` dropped the first file without a word](flag_given_twice_drops_first.md)
+- [NOAA's tenths of a degree were read as degrees](flagged_tenths_read_as_degrees.md)
 - [A value that was marked as none barred homes for a week](flagged_zero_bars_homes_for_a_week.md)
 - [Each break of a link made the next detour slower](flapping_link_holds_up_changes.md)
 - [A stuck sensor or a nameplate far too high gave a home the wrong baseline](flawed_device_gets_wrong_baseline.md)
@@ -512,6 +518,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Keeping fewer backups did not free a full volume](full_shelf_ignores_lower_keep.md)
 - [A store with no room for a plan raised no fault](full_storage_raises_no_fault.md)
 - [A silent inverter under a part cap was booked as off](gap_takes_part_cap_for_hold.md)
+- [Gaps in the weather hid the cold snap](gaps_hide_the_cold_snap.md)
 - [Rows of gas were counted as kWh](gas_rows_counted_as_kwh.md)
 - [A gateway forgot the servers that it had learned of](gateway_forgets_new_servers.md)
 - [After a restore, a gateway took one device for another](gateway_mixes_devices_after_restore.md)
@@ -652,6 +659,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Links that were lost just after a cancel in the cut left a new peak](links_lost_after_a_cancel.md)
 - [Listing the orders took a server past its memory](list_of_orders_kills_server.md)
 - [Lists stop short with no notice](lists_stop_short_with_no_notice.md)
+- [The live feed waited in nginx](live_feed_waits_in_nginx.md)
 - [A cut of nine to twelve hours was offered little or nothing](long_cut_gets_nothing.md)
 - [A long id without its leading zero was added as a new home](long_damaged_id_not_challenged.md)
 - [A long outage of the servers settled every home on its estimate](long_outage_settles_on_estimates.md)
@@ -772,6 +780,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A server of the old cluster joined the restored one uninvited](old_server_joins_restored_cluster.md)
 - [A worker of the last release was given shards that it could not read](old_worker_takes_shards_it_cannot_read.md)
 - [Old zone rules started a cut an hour late](old_zone_rules_cut_an_hour_late.md)
+- [Two bad temperatures picked the day to play](one_bad_temperature_picks_the_day.md)
 - [One battery hid an outage from the pickup forecast](one_battery_hides_outage_from_forecast.md)
 - [After one device had denied the time and dropped out, withdrawals freed every home at once](one_brief_witness_frees_all_homes.md)
 - [One damaged account stopped the whole bridge](one_damaged_account_stops_the_others.md)
@@ -1266,6 +1275,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An export that the client had given up on could pass for a whole one](stalled_export_passes_for_whole.md)
 - [A hub that stalls loses the limit of a Fronius battery's owner](stalled_fronius_loses_owners_limit.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
+- [A winter in standard time was refused, with no cause](standard_time_winter_is_refused.md)
 - [A bridge that started from a copy blamed the residents](standby_copy_blames_residents.md)
 - [Clocks that were all ahead for seven days made retention erase recent events](standing_gap_erases_record.md)
 - [An offer that stood named events which had been replaced](standing_offer_names_old_events.md)
