@@ -3,12 +3,12 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"northmere.example/rebound/internal/base/build"
+	"northmere.example/rebound/internal/base/nodelog"
 	"northmere.example/rebound/internal/hub/command"
 	"northmere.example/rebound/internal/operate/screen"
 )
@@ -21,7 +21,7 @@ func main() {
 	root.SetErr(&screen.Writer{To: os.Stderr})
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {
-		fmt.Fprintln(root.ErrOrStderr(), "rebound-hub:", err)
+		nodelog.WriteLast(root.ErrOrStderr(), "rebound-hub: "+err.Error())
 		os.Exit(1)
 	}
 }

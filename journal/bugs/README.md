@@ -1127,6 +1127,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A refused meter's history came back with its error codes, spikes and frozen hours](returning_meter_history_keeps_error_codes.md)
 - [A server from before a forced gate made a member exit as removed](returning_server_ends_reinvited_node.md)
 - [A server at another's old address opened the gate over an old disk](reused_address_opens_gate.md)
+- [A session's review reads other groups than its sign-in did](review_and_sign_in_read_other_groups.md)
 - [Asking the provider again ended sound sessions](review_ends_sound_sessions.md)
 - [Where no device has a clock, a right meter feed does not stop servers that are all slow](right_meters_do_not_deny_slow_servers.md)
 - [After a backup of format 4 is restored, a server that goes back to 982751f3 drops parts of logged plans](rollback_after_restore_drops_pickups.md)
@@ -1274,6 +1275,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A bridge's old state leaves a hold for good](stale_schedule_leaves_hold_for_good.md)
 - [An export that the client had given up on could pass for a whole one](stalled_export_passes_for_whole.md)
 - [A hub that stalls loses the limit of a Fronius battery's owner](stalled_fronius_loses_owners_limit.md)
+- [A hub whose log stalls freezes, and no program exits on an error meanwhile](stalled_log_freezes_hub.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
 - [A winter in standard time was refused, with no cause](standard_time_winter_is_refused.md)
 - [A bridge that started from a copy blamed the residents](standby_copy_blames_residents.md)

@@ -6,4 +6,4 @@
 - **Cause:** A takeover logs under the shard's lock, and a worker's check-ins take no lock.
 - **Fix:** A node drops lines after waiting a quarter of a second, and later says how many. A worker with a turn that has lasted a minute gives up all its shards, whatever stuck it.
 - **Cost:** Lines are lost while the reader stalls.
-- **Test:** `TestANodeGoesOnWhileItsLogsReaderStalls` in internal/operate/cli, and `TestAWorkerWhoseTurnNeverEndsIsStuck` in internal/cluster/host
+- **Test:** `TestAProgramGoesOnWhileItsLogsReaderStalls` in internal/base/nodelog, and `TestAWorkerWhoseTurnNeverEndsIsStuck` in internal/cluster/host

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"northmere.example/rebound/internal/base/nodelog"
 	"northmere.example/rebound/internal/hub"
 )
 
@@ -34,7 +35,7 @@ func newRun() *cobra.Command {
 		Use: "run", Short: "Drive the paired devices until stopped", Args: cobra.NoArgs,
 		Long: "Drive the paired devices. It takes up new settings and pairings as it runs.\nWhen it is stopped, it gives each device its resident's own setting.",
 		RunE: func(command *cobra.Command, _ []string) error {
-			return hub.Run(command.Context(), dirOf(command), hub.ThisMachine(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			return hub.Run(command.Context(), dirOf(command), hub.ThisMachine(), nodelog.New(command.ErrOrStderr(), slog.LevelInfo, false))
 		},
 	}
 }

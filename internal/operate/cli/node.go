@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"northmere.example/rebound/internal/base/nodelog"
 	"northmere.example/rebound/internal/cluster/trace"
 	"northmere.example/rebound/internal/server"
 )
@@ -43,12 +44,7 @@ func nodeCommand(use, short, defaultDir string, run func(context.Context, string
 					stop()
 				}()
 			}
-			options, out := &slog.HandlerOptions{Level: level}, &impatientLog{to: command.ErrOrStderr()}
-			var handler slog.Handler = slog.NewTextHandler(out, options)
-			if asJSON {
-				handler = slog.NewJSONHandler(out, options)
-			}
-			slog.SetDefault(slog.New(handler))
+			slog.SetDefault(nodelog.New(command.ErrOrStderr(), level, asJSON))
 			err := run(trace.Into(ctx, traceDir), dir, slog.Default())
 			if errors.Is(err, server.ErrRemoved) {
 				return exitError{statusRemoved, err}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"northmere.example/rebound/internal/base/build"
+	"northmere.example/rebound/internal/base/nodelog"
 	"northmere.example/rebound/internal/base/wire"
 	hubcommand "northmere.example/rebound/internal/hub/command"
 	"northmere.example/rebound/internal/operate/screen"
@@ -37,7 +38,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(stderr, "rebound:", err)
+	nodelog.WriteLast(stderr, "rebound: "+err.Error())
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.status
 	}

@@ -63,7 +63,7 @@ func (p *Provider) Review(ctx context.Context, grant Grant, role schema.Role) (S
 	if idToken(tokens) != "" {
 		claims, err = p.signedClaims(ctx, tokens)
 	}
-	if err == nil && claims[p.groupsClaim()] == nil {
+	if err == nil {
 		err = p.complete(ctx, tokens, claims)
 	}
 	// Providers leave out an empty list of groups, but some give none at all after the sign-in.
