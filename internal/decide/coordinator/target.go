@@ -22,6 +22,29 @@ func Divide(move *control.Move, sections []owner.SectionRest) (control.Target, [
 	for i := range sections {
 		move.Postpone(sections[i].From)
 	}
+	answer, parts := divide(move, sections)
+	if move.Flat && (len(answer.Steps) > 0 || slices.ContainsFunc(parts, func(p shard.TargetPart) bool { return len(p.Steps) > 0 })) {
+		return divide(flatten(move, sections))
+	}
+	return answer, parts
+}
+
+// flatten knows each section by its worst minute. One figure for each then adds to no minute, unless a raise was planned for it.
+func flatten(move *control.Move, sections []owner.SectionRest) (*control.Move, []owner.SectionRest) {
+	var has commitment.Watts
+	flat := slices.Clone(sections)
+	for i := range flat {
+		s, steps := &flat[i], sections[i].Within(move.Rest)
+		s.Promised, s.Steps, s.Unfit = steps.Lowest(move.Rest), nil, commitment.Flat(move.Rest, s.Unfit.Lowest(move.Rest))
+		if move.Raised.From > move.Rest.From {
+			s.Most = min(s.Most, steps.Lowest(commitment.Span{From: move.Rest.From, Until: move.Raised.From}))
+		}
+		has += s.Promised - s.Drag
+	}
+	return new(move.Flattened(has)), flat
+}
+
+func divide(move *control.Move, sections []owner.SectionRest) (control.Target, []shard.TargetPart) {
 	var drag commitment.Watts
 	parts, unfit := make([]commitment.Profile, len(sections)), make([]commitment.Profile, len(sections))
 	for i := range sections {

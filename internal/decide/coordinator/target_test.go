@@ -65,6 +65,40 @@ func TestATargetsPartsAddUpAndStayWithinReach(t *testing.T) {
 	}
 }
 
+func TestBeforeLevel8ATargetHasOneFigureForEachSection(t *testing.T) {
+	dice := rand.New(rand.NewPCG(3, 4))
+	some := func() commitment.Watts { return commitment.Watts(dice.IntN(2e6) * min(1, dice.IntN(4))) }
+	for range 8000 {
+		sections, asked := make([]owner.SectionRest, 1+dice.IntN(4)), commitment.Watts(1+dice.IntN(4e6))
+		var promised commitment.Profile
+		var worst commitment.Watts
+		for i := range sections {
+			sections[i] = owner.SectionRest{Transformer: string(rune('a' + i)), Steps: halves(some(), some()), Most: some() + some()}
+			promised, worst = promised.Plus(sections[i].Steps), worst+sections[i].Steps.Lowest(rest)
+		}
+		move := control.NewMove(rest, promised, asked, dice.IntN(4) == 0)
+		move.Flat = true
+		answer, parts := Divide(&move, sections)
+		lower := asked < promised.At(rest.From)
+		var sum commitment.Watts
+		for _, part := range parts {
+			s := sections[part.Transformer[0]-'a']
+			gained := part.Over(rest).Over(s.Steps)
+			if len(part.Steps) > 0 || !slices.Equal(gained, gained.Within(move.Raised)) || len(gained) > 0 && commitment.Watts(part.Promised) > s.Most {
+				t.Fatalf("%+v got %+v of %+v", s, part, move)
+			}
+			sum += commitment.Watts(part.Promised)
+		}
+		whole, stands := 1000*sum >= control.WholeAskPerMille*asked, answer.Decision != schema.Refused
+		lost, _ := move.Kept().Over(answer.Until(rest.Until)).Peak()
+		switch {
+		case len(answer.Steps) > 0, sum != answer.Admitted, sum > asked, whole != (answer.Decision == schema.Admitted), !whole && answer.Reason == "",
+			lower && (!stands || sum < min(asked, worst)), !lower && stands && !whole && !move.Raised.Empty() && lost > 0:
+			t.Fatalf("%+v of %+v got %+v, in parts of %v", move, sections, answer, parts)
+		}
+	}
+}
+
 func TestATargetIsDivided(t *testing.T) {
 	type parts = []shard.TargetPart
 	for name, test := range map[string]struct {

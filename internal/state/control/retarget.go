@@ -83,8 +83,12 @@ type Move struct {
 	// Raised is the end of Rest, from the first minute for which more is wanted. It is empty for a lower target.
 	Raised         commitment.Span
 	Asked, Minimum commitment.Watts
-	shownKW        *float64
-	atBest         bool
+	// Flat says that the cluster's level can store only one figure for the target, and one for each section.
+	Flat    bool
+	shownKW *float64
+	atBest  bool
+	// actual is what the minutes have now, if Flattened has put one figure in Promised.
+	actual commitment.Profile
 }
 
 // NewMove returns the move to an ask. One that is under the present promise only lowers, unless a shape has asked for less in some of those minutes.
@@ -104,6 +108,16 @@ func (m *Move) Postpone(from protocol.Minute) {
 	}
 }
 
+// Flattened returns the move from one figure, given what the sections have between them in their worst minutes.
+func (m Move) Flattened(has commitment.Watts) Move {
+	has = max(0, min(has, m.Promised.Lowest(m.Rest)))
+	m.actual, m.Promised = m.Promised, commitment.Flat(m.Rest, has)
+	if !m.Raised.Empty() {
+		m.Raised = m.Rest
+	}
+	return m
+}
+
 // Kept returns what stays of the promise if nothing is added.
 func (m *Move) Kept() commitment.Profile { return m.Promised.Under(commitment.Flat(m.Rest, m.Asked)) }
 
@@ -118,6 +132,7 @@ func (s *State) ConsiderTarget(c *Command) (Move, error) {
 	asked, called := round.ofAll(r.AskKW, r.AskKWPerHome), commitment.Span{From: rest.From, Until: min(rest.Until, e.order.End)}
 	m := NewMove(rest, e.promised(), asked, round.shaped() && e.order.Target == nil && !called.Empty() && asked > round.Shape().Lowest(called))
 	m.Minimum, m.shownKW, m.atBest = round.ofAll(r.MinKW, r.MinKWPerHome), r.ShownKW, r.AtBest
+	m.Flat = s.Allows(wire.Format8, "A target that differs by minute") != nil
 	switch {
 	case r.AskKW > 0 == (r.AskKWPerHome > 0) || m.Asked <= 0:
 		return m, schema.Errorf(schema.Invalid, "give one ask of at least 0.001 kW, in all or for each home; to ask for nothing, cancel the event")
@@ -166,6 +181,7 @@ func (r *Retarget) event(s *State, c *Command) (*event, error) {
 
 // Answer decides a move, given the most that the sections could promise in all of its Raised minutes.
 // No minute gets less than it has, up to the ask, and a move that lowers the present promise is not refused for lack of kW.
+// A flattened move cannot always have both. If it lowers, it is then scaled down, and if it raises, it is refused.
 func (m *Move) Answer(most commitment.Watts) Target {
 	kept, level := m.Kept(), min(m.Asked, most)
 	// The sections have planned one level. A minute that kept more than that would spend heat which the others need.
@@ -181,8 +197,14 @@ func (m *Move) Answer(most commitment.Watts) Target {
 	if t.Admitted, _ = promised.Peak(); least < t.Admitted {
 		t.Steps = promised
 	}
+	before, lowers := m.Promised, m.Promised.At(m.Rest.From) > m.Asked
+	if len(m.actual) > 0 {
+		before, kept = m.actual, m.actual.Under(commitment.Flat(m.Rest, m.Asked))
+		lowers = before.At(m.Rest.From) > m.Asked || m.Raised.Empty() && !slices.Equal(kept, before)
+	}
 	gain, at := promised.Over(kept).Peak()
-	lowers := m.Promised.At(m.Rest.From) > m.Asked
+	loses := len(kept.Over(promised)) > 0
+	const oneFigure = "Until the cluster's upgrade is finished, each feeder has one figure for the rest of the cut, and those come to only %s."
 	switch {
 	case least < m.Minimum && !lowers:
 		t.Reason = fmt.Sprintf("Only %.1f kW can be promised for the rest of the cut, which is below the minimum of %.1f kW.", math.Floor(10*least.KW())/10, m.Minimum.KW())
@@ -190,10 +212,15 @@ func (m *Move) Answer(most commitment.Watts) Target {
 		t.Reason = fmt.Sprintf("It would now give %s, and not the %s that was shown. Look at the new figures, and ask again.", megawatts(t.Admitted.KW()), megawatts(*m.shownKW))
 	case 1000*least >= WholeAskPerMille*t.Asked:
 		return t
+	case loses && lowers:
+		t.Decision, t.Reason = schema.ScaledDown, fmt.Sprintf(oneFigure, megawatts(least.KW()))
+		return t
+	case loses:
+		t.Reason = fmt.Sprintf(oneFigure, megawatts(least.KW()))
 	case lowers:
 		t.Reason = fmt.Sprintf("Some later minutes have only %s.", megawatts(least.KW()))
 		return t
-	case 100*gain <= WholePct*kept.At(at) && slices.Equal(kept, m.Promised) && (!m.atBest || t.Admitted == 0):
+	case 100*gain <= WholePct*kept.At(at) && slices.Equal(kept, before) && (!m.atBest || t.Admitted == 0):
 		t.Reason = "The homes can give no more for the rest of the cut than is promised already."
 	default:
 		t.Decision, t.Reason = schema.ScaledDown, fmt.Sprintf("Only %s can be promised for the rest of the cut.", megawatts(least.KW()))

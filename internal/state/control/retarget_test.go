@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"encoding/json"
 	"math"
 	"testing"
 
@@ -92,6 +93,32 @@ func TestATargetMovesBothWaysInOneEvent(t *testing.T) {
 	}
 	if rows := c.actionsOf(schema.VerbRetarget); len(rows) != 3 {
 		t.Errorf("the record has %+v", rows)
+	}
+}
+
+func TestALowerTargetIsTakenBeforeAnUpgradeIsFinished(t *testing.T) {
+	for _, later := range []commitment.Watts{300, 0} {
+		c, _ := cutting(t)
+		c.state.Level = wire.Format7
+		command := control.RetargetCommand("ann", 1, schema.ChangeRequest{RequestID: "lower", Retarget: &schema.Retarget{AskKW: 0.5}})
+		command.At, command.Checked = c.now, c.state.Schedule().Mark
+		move, _ := c.state.ConsiderTarget(command)
+		early := commitment.Span{From: move.Rest.From, Until: move.Rest.From + 30}
+		r := command.Change.(*control.Retarget)
+		r.Answer, r.Parts = coordinator.Divide(&move, []owner.SectionRest{{Transformer: "t0", Steps: commitment.Flat(move.Rest, later).Plus(commitment.Flat(early, 1000))}})
+		result, err := c.state.ChangeResult(c.must(command), c.now)
+		if err != nil || result.Target.Decision != schema.ScaledDown || admittedAtEnd(result.Event) != later.KW() {
+			t.Fatalf("with %d W in later minutes it got %+v, %v", later, result.Target, err)
+		}
+		c.settle()
+		c.pass(5)
+		if _, err := json.Marshal(c.event(1)); err != nil {
+			t.Error(err)
+		}
+		if target := c.retarget("again", schema.Retarget{AskKW: 0.5}); target.Decision != schema.Admitted {
+			t.Errorf("sent again, it got %+v", target)
+		}
+		c.requireTarget(0.5)
 	}
 }
 
