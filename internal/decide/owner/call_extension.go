@@ -6,6 +6,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 )
 
 // An extension is committed before it is planned, so it cannot then be refused. One that was confirmed on a figure
@@ -22,12 +23,14 @@ type extension struct {
 	transformer string
 	problem     planner.Problem
 	offer       planner.Offer
+	// most is as mostToAdd gave it.
+	most protocol.Watts
 }
 
 func (s *section) extend(errand *Errand, order *shard.Order, confirmed bool) *extension {
 	x := &extension{revised: *order, added: s.owner.state.Promisable(order, s.index, s.owner.now.Minute()), transformer: s.firstTransformer()}
 	x.planned, _ = s.order(order)
-	x.planned = s.atFullDepth(x.planned)
+	x.planned, x.most = s.atFullDepth(x.planned), s.mostToAdd(order.Event)
 	x.problem = s.problemFor(errand, x.planned)
 	x.enquiry = s.enquire(x.planned, x.problem.Asks, false, confirmed)
 	x.problem.Sized = x.standing.sizing
@@ -37,6 +40,7 @@ func (s *section) extend(errand *Errand, order *shard.Order, confirmed bool) *ex
 // propose makes the offer, and gives it to its event among some orders. It returns the problem of planning those.
 func (x *extension) propose(orders []planner.Order) planner.Problem {
 	x.offer = planner.Propose(x.problem, x.planned)
+	x.offer.Firm = min(x.offer.Firm, x.most)
 	if i := slices.IndexFunc(x.revised.Shown, func(shown shard.Shown) bool { return shown.Transformer == x.transformer }); i >= 0 {
 		shown := &x.revised.Shown[i]
 		firm, _ := shown.Promised.Peak()

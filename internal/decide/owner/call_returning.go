@@ -53,6 +53,7 @@ func (s *section) answerAgain(errand *Errand, from *footing, promise *shard.Prom
 	problem := s.problemFor(errand, planned)
 	var offer planner.Offer
 	return func() { offer = planner.Propose(problem, planned) }, func() {
+		offer.Firm = min(offer.Firm, s.mostToAdd(id))
 		s.pledge(promise, &offer)
 		s.book(from, s.admitted(0), nil, promise, nil)
 		*s.expectation(id) = expectation{event: id, due: o.now.Add(expectAfter)} // the last was without these homes

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"cmp"
+	"math"
 
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -130,18 +131,47 @@ func (s *section) partOfTarget(e *shard.Event) (most commitment.Watts) {
 		return most
 	}
 	// The cut was shortened to before the target began, and an extension goes by the part that it had.
-	for _, part := range e.Target.Parts {
-		if len(s.members) > 0 && part.Transformer == s.firstTransformer() {
-			most, _ = part.Over(e.Target.Span).Peak()
-		}
-	}
+	part := s.partIn(e.Target)
+	most, _ = part.Over(e.Target.Span).Peak()
 	return most
 }
 
-// stepsOfTarget returns the section's part of an event's target as a shape, or nil if it is the same in all the minutes that it has answered for.
+func (s *section) partIn(target *shard.Target) shard.TargetPart {
+	for _, part := range target.Parts {
+		if len(s.members) > 0 && part.Transformer == s.firstTransformer() {
+			return part
+		}
+	}
+	return shard.TargetPart{}
+}
+
+// mostToAdd bounds what the section may promise for minutes that an event gains after its target.
+// Parts that peak in different minutes would add up to more than the target, so all go by its first deepest minute.
+func (s *section) mostToAdd(id protocol.EventID) protocol.Watts {
+	e := s.owner.state.Event(id)
+	if e == nil || e.Target == nil {
+		return math.MaxInt32
+	}
+	own := s.partIn(e.Target).Steps
+	if len(own) == 0 {
+		return math.MaxInt32
+	}
+	var all commitment.Profile
+	for _, part := range e.Target.Parts {
+		all = all.Plus(part.Over(e.Target.Span))
+	}
+	_, deepest := all.Peak()
+	return narrow(own.At(deepest))
+}
+
+// stepsOfTarget returns the section's part of an event's target as a shape, or nil if it is the same in all minutes.
 func (s *section) stepsOfTarget(e *shard.Event) (shape protocol.Schedule) {
-	span := commitment.Span{From: e.Target.From, Until: s.owner.state.Unanswered(&e.Order, s.index).From}
-	part := e.Promised(s.index).Within(span)
+	added, part := s.owner.state.Unanswered(&e.Order, s.index), e.Promised(s.index)
+	if !added.Empty() {
+		part = part.Plus(commitment.Flat(added, min(s.partOfTarget(e), commitment.Watts(s.mostToAdd(e.Event)))))
+	}
+	span := commitment.Span{From: e.Target.From, Until: max(added.From, added.Until)}
+	part = part.Within(span)
 	if most, _ := part.Peak(); most == part.Lowest(span) {
 		return nil
 	}

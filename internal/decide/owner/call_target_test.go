@@ -272,3 +272,31 @@ func TestPromisesFollowTheControlGroupThroughAForcedGate(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExtensionTakesThePartsOfOneMinuteOfItsTarget(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4, 20)
+	r.admit(1, 5, 60, 400)
+	r.run(10)
+	order := r.moved(1, 0)
+	rest := commitment.Span{From: r.minute(shard.Notice), Until: order.End}
+	early, late := commitment.Span{From: rest.From, Until: rest.From + 20}, commitment.Span{From: rest.From + 20, Until: rest.Until}
+	order.Target = &shard.Target{Revision: order.Revision, Span: rest, Parts: []shard.TargetPart{
+		{Transformer: "t0", Steps: commitment.Flat(early, 5000).Plus(commitment.Flat(late, 10_000))}, {Transformer: "t1", Steps: commitment.Flat(early, 5000)},
+	}}
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	for range 2 {
+		r.run(2)
+		longer := r.moved(1, 20)
+		var shown commitment.Watts
+		for _, part := range r.ask(owner.Request{Preview: new(longer)}).Shown {
+			shown += part.Promised.At(longer.End - 1)
+		}
+		r.change(&shard.Verdict{Stage: shard.Admitted, Order: longer})
+		r.run(1)
+		if booked := r.state.Event(1).Promised(0).Plus(r.state.Event(1).Promised(1)).At(longer.End - 1); shown != 10_000 || booked != 10_000 {
+			t.Errorf("after a target of 10 kW, an extension was shown %d W and booked %d", shown, booked)
+		}
+	}
+	r.checkReplicas()
+}
