@@ -15,6 +15,8 @@ const (
 	trackingTolerance   = 0.10
 	trackingToleranceKW = 0.07
 	minTrackedPct       = 90
+	// keptRoundingKW allows for the rounding of the figures in an answer.
+	keptRoundingKW = 0.1
 )
 
 // target is an ask for the rest of a cut. Homes move to it from the minute moved, and its steps begin at from, once they have had the time.
@@ -33,6 +35,7 @@ func (t target) replace(steps []step) []step {
 }
 
 // retarget applies a new target. While homes move to it, anything between it and the earlier ones will do.
+// After that, each minute must keep the lesser of its earlier promise and the new ask, whatever the answer says.
 func (c *conclusion) retarget(e *event, x *Exchange) {
 	moved := max(x.Asked.Minute(), e.start)
 	if x.Status == "refused" || moved >= e.end {
@@ -51,6 +54,11 @@ func (c *conclusion) retarget(e *event, x *Exchange) {
 			asked[i], promised[i] = max(asked[i], askedKW), min(promised[i], part.KW)
 		}
 		if settled := max(from, reached); settled < until || until == e.end {
+			if had := c.during(e.promised, settled, until); len(had) > 0 {
+				if due := min(slices.Max(had), askedKW); part.KW < due-keptRoundingKW {
+					c.fail("tracked", "a new target left %s %.1f kW before %s, where it had to keep %.1f", e.call.Event, part.KW, stamp(until.Start()), due)
+				}
+			}
 			t.steps = append(t.steps, step{from: settled, until: until, askPerHome: x.AskPerHome, admittedKW: part.KW})
 			c.during(e.asked, settled, until).fill(askedKW)
 			c.during(e.promised, settled, until).fill(part.KW)

@@ -19,6 +19,16 @@ func TestAMovedTargetMustBeReachedInFiveMinutesAndHeld(t *testing.T) {
 			fill(truth.Load, from, until, 1_000_000-500*wattsPerHome)
 		}
 	}
+	// weakEnd has an extension promise the minutes from 55 so much, and then lowers the target. Homes give just what its answer says.
+	weakEnd := func(r *Run, t *Tally, ask, had, has protocol.Watts) {
+		r.Exchanges[0].End = zero + 55
+		r.Exchanges = append(r.Exchanges, Exchange{Action: Extend, ID: 1, End: zero + 70, AdmittedKW: float64(had)})
+		retarget(r, 40, ask, "admitted", float64(ask))
+		r.Exchanges[len(r.Exchanges)-1].Uneven = []Promise{{Until: zero + 55, KW: float64(ask)}, {Until: zero + 70, KW: float64(has)}}
+		cut(t, 25, 40, 400)
+		cut(t, 40, 55, ask)
+		cut(t, 55, 70, has)
+	}
 	for name, c := range map[string]struct {
 		change func(*Run, *Tally)
 		failed []string
@@ -39,6 +49,16 @@ func TestAMovedTargetMustBeReachedInFiveMinutesAndHeld(t *testing.T) {
 			retarget(r, 40, 800, "admitted", 800)
 			cut(t, 25, 70, 400)
 		}, []string{"delivered", "tracked"}},
+		"later minutes keep the less that they had": {func(r *Run, t *Tally) { weakEnd(r, t, 300, 200, 200) }, nil},
+		"later minutes are lowered to the ask":      {func(r *Run, t *Tally) { weakEnd(r, t, 300, 400, 300) }, nil},
+		"later minutes lose some":                   {func(r *Run, t *Tally) { weakEnd(r, t, 300, 200, 190) }, []string{"tracked"}},
+		"later minutes are wiped":                   {func(r *Run, t *Tally) { weakEnd(r, t, 300, 200, 0) }, []string{"tracked"}},
+		"later minutes fall under the ask":          {func(r *Run, t *Tally) { weakEnd(r, t, 300, 400, 200) }, []string{"tracked"}},
+		"all minutes fall under the ask": {func(r *Run, t *Tally) {
+			retarget(r, 40, 300, "admitted", 200)
+			cut(t, 25, 40, 400)
+			cut(t, 40, 70, 200)
+		}, []string{"tracked"}},
 		"an extension keeps the new ask": {func(r *Run, t *Tally) {
 			r.Exchanges[0].End = zero + 50
 			r.Exchanges = append(r.Exchanges, Exchange{Action: Extend, ID: 1, End: zero + 70, AdmittedKW: 400})
