@@ -1,7 +1,7 @@
 # The estimate credited capacity while the peak stayed as high
 
 - **Status:** fixed
-- **Found by:** a trial as a programme's engineer at b74b1ce9
+- **Found by:** a trial of b74b1ce9
 - **How it showed:** A peak that stayed at 19.1 MW was credited 168,000 USD. With a ceiling of 95% it fell by 1 MW, and the net value fell too.
 - **Cause:** The price multiplied firm kW, and only a rise of the peak was set against that.
 - **Fix:** A line of its own takes back the firm kW by which the peak does not fall, so that a utility which is paid for the cut's hours can still read its figure. The page and the terminal say when that is so, and name the ceiling.

@@ -1,7 +1,7 @@
 # The estimate's words on residents contradicted its table
 
 - **Status:** fixed
-- **Found by:** a trial as a programme's engineer at b74b1ce9
+- **Found by:** a trial of b74b1ce9
 - **How it showed:** It said that rebound controls homes "for longer", beside 4.6 hours against 6.7.
 - **Cause:** The sentence was fixed text.
 - **Fix:** It no longer compares them.
