@@ -29,6 +29,8 @@ Where no plan has acted on a transformer, the chance is what its load really did
 ## What is stored
 
 The models keep a day of chances for each protected transformer, so a takeover loses only unsaved minutes. They are filed with the wear, in four more columns, and a season is read as quickly as wear is.
-The price is wear's periods of six hours: two orders in one period share a result. The report therefore gives the time that it truly covers.
+Wear is filed in periods of six hours. At first each was one part, so two orders in a period shared a result, and an edit rewrote the night.
+Now each protected quarter hour that was over, or had more than a 5% chance of it, is a part by itself, and an order takes the parts that began in its time. The smaller chances are shared by time.
+Cutting the parts at orders' edges would store less, but a shard has forgotten an ended order by the time that its hours are filed.
 
 "Needs a larger unit" takes two things: over an hour a day above the limit, and a nameplate too small for that load in that weather. With only the first, a higher limit would do.

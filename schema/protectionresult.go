@@ -4,13 +4,13 @@ import "time"
 
 // ProtectionResultQuery selects the part of an order's time to report on.
 type ProtectionResultQuery struct {
-	From  time.Time `query:"from" doc:"The default is the order's start, or 24 hours before the end if that is later. It moves back to a multiple of six hours, in UTC."`
-	Until time.Time `query:"until" doc:"The default is the order's end, or now. It moves on likewise."`
+	From  time.Time `query:"from" doc:"The default is the order's start, or 24 hours before the end if that is later."`
+	Until time.Time `query:"until" doc:"The default is the order's end, or now."`
 	Limit int       `query:"limit" minimum:"0" maximum:"1000000" doc:"How many to list, the worst first. The default is all."`
 }
 
 // ProtectionResult is what protection did for the transformers in an order's scope, by their meters.
-// It counts each quarter hour of the period in which any order covered them.
+// It counts each quarter hour of the period that began while the order was in force.
 type ProtectionResult struct {
 	Order Protection `json:"order"`
 	From  time.Time  `json:"from"`

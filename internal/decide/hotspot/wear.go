@@ -20,17 +20,24 @@ var ratings = sync.OnceValue(func() (table [2*tabledDegrees + 1]float64) {
 	return table
 })
 
-// Wear sums up the quarter-hours of a day that begin in some minutes, for each period in which any was read.
-// The earlier ones say how warm it began, and limitAt gives its limit.
-func Wear(nameplate protocol.Watts, limitAt func(protocol.Minute) protocol.Watts, day forecast.Day, from, until protocol.Minute) []record.Wear {
-	return wear(nameplate, limitAt, day, from, until, func(_, _ *record.Wear) bool { return true })
-}
-
 // WearInParts is Wear for figures that may be corrected hour by hour. Each hour's overload is a part by itself.
 func WearInParts(nameplate protocol.Watts, limitAt func(protocol.Minute) protocol.Watts, day forecast.Day, from, until protocol.Minute) []record.Wear {
 	strained := func(w *record.Wear) bool { return w.Over > 0 || w.Needed > nameplate }
 	return wear(nameplate, limitAt, day, from, until, func(part, quarter *record.Wear) bool {
 		return strained(part) == strained(quarter) && (!strained(part) || part.PeakAt/60 == quarter.PeakAt/60)
+	})
+}
+
+// Wear sums up the quarter-hours of a day that begin in some minutes, for each period in which any was read.
+// The earlier ones say how warm it began, and limitAt gives its limit.
+// Each protected one that was over the limit, or might well have been, is a part by itself, so that it counts for its own order.
+func Wear(nameplate protocol.Watts, limitAt func(protocol.Minute) protocol.Watts, day forecast.Day, from, until protocol.Minute) []record.Wear {
+	const slightSeconds = 3 // a minute
+	counts := func(w *record.Wear) bool {
+		return w.ProtectedOver > 0 || w.FreeOverSeconds > slightSeconds*int64(w.Protected)
+	}
+	return wear(nameplate, limitAt, day, from, until, func(part, quarter *record.Wear) bool {
+		return (part.Protected > 0) == (quarter.Protected > 0) && !counts(part) && !counts(quarter)
 	})
 }
 

@@ -65,12 +65,9 @@ func (o *Owner) wearPages(from, until protocol.Minute, add func(page *record.Pag
 func (o *Owner) addWear(page *record.Page, transformer int32, from, until protocol.Minute) {
 	t := o.state.Transformers[transformer]
 	limitAt := func(m protocol.Minute) protocol.Watts { return t.AppendLimits(nil, transformer, m, m+1)[0].Watts }
-	if periods := hotspot.Wear(t.Nameplate, limitAt, o.models.Day(t.ID, o.now), from, until); len(periods) > 0 {
-		periods[0].Transformer = transformer
-		for _, later := range periods[1:] {
-			periods[0].Add(later)
-		}
-		page.Wear = append(page.Wear, periods[0])
+	for _, part := range hotspot.Wear(t.Nameplate, limitAt, o.models.Day(t.ID, o.now), from, until) {
+		part.Transformer = transformer
+		page.Wear = append(page.Wear, part)
 	}
 }
 
@@ -95,11 +92,17 @@ func (o *Owner) importedWear(histories []grid.History) (pages []record.Page) {
 	return pages
 }
 
-// unfiledWear returns what there is of it in some minutes.
+// unfiledWear returns each transformer's sum of it, for the quarter-hours that begin in some minutes.
 func (o *Owner) unfiledWear(from, until protocol.Minute) *UnfiledWear {
 	unfiled := &UnfiledWear{From: wearFiled(o.unfiled().Meters)}
 	for _, page := range o.pages(max(from, unfiled.From), min(until, o.now.Minute()), o.addWear) {
-		unfiled.Wear = append(unfiled.Wear, page.Wear...)
+		for _, part := range page.Wear {
+			if last := len(unfiled.Wear) - 1; last >= 0 && unfiled.Wear[last].Transformer == part.Transformer {
+				unfiled.Wear[last].Add(part)
+			} else {
+				unfiled.Wear = append(unfiled.Wear, part)
+			}
+		}
 	}
 	return unfiled
 }

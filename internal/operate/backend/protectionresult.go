@@ -37,8 +37,7 @@ func (b *Backend) ProtectionResult(ctx context.Context, id int, query schema.Pro
 	if err != nil {
 		return result, err
 	}
-	b.Host.PeekControl(func(s *control.State) { span = s.ProtectedWithin(span) })
-	result.From, result.Until = span.From.Start().Time(), min(span.Until.Start(), b.Host.Clock.Now()).Time()
+	result.From, result.Until = span.From.Start().Time(), span.Until.Start().Time()
 	result.Transformers, result.Unread, result.List = reach.Transformers, reach.Transformers, []schema.ProtectedTransformer{}
 	for i := range worn {
 		addProtected(&result, &worn[i])

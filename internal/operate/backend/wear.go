@@ -25,6 +25,8 @@ func (b *Backend) Wear(ctx context.Context, query schema.WearQuery) (schema.Wear
 	if err != nil {
 		return schema.WearReport{}, err
 	}
+	// It is widened to the periods in which wear is filed.
+	span.From, span.Until = span.From/record.WearPeriod*record.WearPeriod, (span.Until+record.WearPeriod-1)/record.WearPeriod*record.WearPeriod
 	reach, err := read(ctx, b, func(s *control.State) (control.Reach, error) {
 		if err := s.Directory.CheckFeeder(query.Feeder); err != nil || query.Feeder == "" {
 			reach, _ := s.Directory.Resolve(nil) // no name, so none is unknown
@@ -62,7 +64,7 @@ func (b *Backend) Wear(ctx context.Context, query schema.WearQuery) (schema.Wear
 	return report, nil
 }
 
-// wearSpan widens a query's period to those in which wear is filed.
+// wearSpan returns the minutes that a query asks about.
 func (b *Backend) wearSpan(query schema.WearQuery) (span commitment.Span, err error) {
 	now := b.Now()
 	until := cmp.Or(query.Until, now)
@@ -75,8 +77,7 @@ func (b *Backend) wearSpan(query schema.WearQuery) (span commitment.Span, err er
 	case from.Before(now.AddDate(0, 0, -mostWearDays)):
 		err = schema.Errorf(schema.Invalid, "the period begins over ten years ago; give a later start")
 	default:
-		span.From = protocol.InstantOf(from).Minute() / record.WearPeriod * record.WearPeriod
-		span.Until = (protocol.InstantOf(until).Minute() + record.WearPeriod - 1) / record.WearPeriod * record.WearPeriod
+		span.From, span.Until = protocol.InstantOf(from).Minute(), protocol.InstantOf(until).Minute()
 	}
 	return span, err
 }
@@ -99,7 +100,7 @@ func (b *Backend) wearIn(ctx context.Context, span commitment.Span, shards []gri
 	return slices.Concat(parts...), err
 }
 
-// wearOf joins what a shard's owner has yet to file with this server's copy of its record.
+// wearOf joins what a shard's owner has yet to file with this server's copy of its record. A quarter-hour counts if it begins in the span.
 func (b *Backend) wearOf(ctx context.Context, id grid.Shard, span commitment.Span, wanted func(*grid.Transformer) bool) (list []worn, err error) {
 	view, err := b.query(ctx, id, owner.Query{Wear: &span})
 	if err == nil {
@@ -116,7 +117,8 @@ func (b *Backend) wearOf(ctx context.Context, id grid.Shard, span commitment.Spa
 	for _, w := range view.Wear.Wear {
 		add(w)
 	}
-	if err := record.ReadWear(b.Host.Record(id), span.From, min(span.Until, view.Wear.From), add); err != nil {
+	within := func(w record.Wear) { add(w.Within(span.From, span.Until)) }
+	if err := record.ReadWear(b.Host.Record(id), span.From, min(span.Until+record.WearPeriod-1, view.Wear.From), within); err != nil {
 		return nil, err
 	}
 	b.Host.PeekShard(id, func(s *shard.State) {

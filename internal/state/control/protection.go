@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/wire"
-	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -310,17 +309,6 @@ func (s *State) ProtectionOrder(id protection.ID) (protection.Order, Reach, erro
 		return protection.Order{}, Reach{}, err
 	}
 	return row.order, s.Directory.reachOf(&row.order.Scope), nil
-}
-
-// ProtectedWithin narrows a span to run from the first minute in which any order was in force to the last.
-func (s *State) ProtectedWithin(span commitment.Span) commitment.Span {
-	within := commitment.Span{From: span.Until, Until: span.From}
-	for i := range s.protections {
-		if from, until := max(s.protections[i].order.From, span.From), min(s.protections[i].order.Until, span.Until); from < until {
-			within.From, within.Until = min(within.From, from), max(within.Until, until)
-		}
-	}
-	return within
 }
 
 // StricterThan returns the orders that hold all of an order's feeders under its limit or less, as the two first overlap.

@@ -85,6 +85,26 @@ func (w *Wear) drop(quarters uint32) {
 	w.LifeSeconds, w.FreeOverSeconds = w.LifeSeconds*int64(left)/int64(all), w.FreeOverSeconds*int64(left)/int64(all)
 }
 
+// Within narrows a filed part to the quarter-hours that begin in some minutes.
+func (w Wear) Within(from, until protocol.Minute) Wear {
+	var outside uint32
+	for m := w.PeriodEnd() - WearPeriod; m < w.PeriodEnd(); m += 15 {
+		if m < from || m >= until {
+			outside |= QuarterOf(m)
+		}
+	}
+	whole := w
+	if w.drop(outside); w.Read == 0 {
+		return Wear{Transformer: w.Transformer}
+	}
+	// Earlier releases filed a period as one part, which does not say when it was protected or over.
+	if whole.ProtectedOver > 0 || whole.Protected > 0 && whole.Protected < whole.Read {
+		return whole
+	}
+	w.ProtectedPeak = min(w.ProtectedPeak, w.Peak)
+	return w
+}
+
 // QuarterOf returns the bit in Wear.Quarters for a minute.
 func QuarterOf(m protocol.Minute) uint32 { return 1 << (m % WearPeriod / 15) }
 

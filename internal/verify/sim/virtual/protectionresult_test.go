@@ -25,6 +25,42 @@ func minutesOver(truth *judge.Truth, load []protocol.Watts, minutes int) (over i
 	return over
 }
 
+func TestAnOrderThatTakesAnothersPlaceLeavesItsResultAlone(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	const changed, ended = 4*60 + 7, 7 * 60
+	var first, second []schema.ProtectionResult
+	truths := watchTruly(t, fmt.Sprintf(`
+run: {start: d1 14:00, end: d2 10:05}
+grid:
+  feeders: [{name: elm, home_mix: heat_pumps, transformers: [{count: 2, kva: 18, homes_each: 10}, {count: 2, kva: 32, homes_each: 10}]}]
+timeline:
+- {at: d1 14:00, do: protect, for_min: %d}
+- {at: d1 18:07, do: protect, for_min: %d}
+`, changed, ended-changed), func(minutes protocol.Minute, b *backend.Backend) {
+		// By the last look, all of it has been filed in the record.
+		if minutes == changed+3 || minutes == changed+18 || minutes == ended+5 || minutes == 20*60 {
+			first = append(first, must[schema.ProtectionResult](t)(b.ProtectionResult(t.Context(), 1, schema.ProtectionResultQuery{})))
+			second = append(second, must[schema.ProtectionResult](t)(b.ProtectionResult(t.Context(), 2, schema.ProtectionResultQuery{})))
+		}
+	})
+	if young := second[0]; young.OverMin+young.FreeOverMin+young.Saved != 0 || young.From.Before(young.Order.Start) {
+		t.Errorf("an order that is three minutes old has %+v", young)
+	}
+	for _, later := range first[2:] {
+		if was := first[1]; later.OverMin != was.OverMin || later.TooSmall != 2 || later.Saved != was.Saved || !later.Until.Equal(later.Order.End) {
+			t.Errorf("the ended order had %+v\nand then %+v", was, later)
+		}
+	}
+	over := 0
+	for _, truth := range truths {
+		over += minutesOver(truth, truth.Load, ended)
+	}
+	if sum := first[3].OverMin + second[3].OverMin; second[3].OverMin != second[2].OverMin || second[3].OverMin == 0 || max(sum-over, over-sum) > 45 {
+		t.Errorf("the orders have %d and %d minutes over, of truly %d; the second had %d", first[3].OverMin, second[3].OverMin, over, second[2].OverMin)
+	}
+}
+
 func TestTheMorningAfterProtectionShowsWhatWasSavedAndWhatIsTooSmall(t *testing.T) {
 	short.Skip(t)
 	const ordered = 9 * 60

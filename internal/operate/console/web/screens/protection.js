@@ -6,7 +6,7 @@ import { h } from '../dom.js';
 import { clock, count, kw, length, minuteMs, moment, number, parseLocal, words } from '../format.js';
 import { now, refresh } from '../session.js';
 import { answerTo, badge, control, exportButtons, facts, field, following, heading, inZone, later, link, panel, search, table, tile, transformerLink } from '../widgets.js';
-import { hasResult, lastToRun, resultInBrief } from './protectionresult.js';
+import { hasResult, ranLately, resultInBrief } from './protectionresult.js';
 import { limitsPanel } from './ratings.js';
 import { daysForm, firstOf, incomplete, namesIn, periodOf, scopeName, spelt } from './shared.js';
 
@@ -26,7 +26,7 @@ export async function protection(query) {
     heading('Protection', 'Homes take turns where and when a transformer would pass its limit, with no event.',
       link('/protection/ratings', 'Ratings'),
       link('/protection/pickup', 'When power returns'), link('/protection/wear', 'The season’s wear'), control('button.primary', 'Protect…', () => protect(/** @type {HTMLInputElement} */ (document.querySelector('main [name=scope]')).value))),
-    panel('Orders', '', ...await Promise.all([orders(), later('Adding up the last order’s result…', lastResult())])),
+    panel('Orders', '', ...await Promise.all([orders(), later('Adding up the last day’s results…', lastResult())])),
     search('form.panel.row', '/protection', field('Regions, feeders or transformers', scopeInput(typed)), h('button', {}, 'Show')),
     await later('Working out the next 24 hours…', tonight(typed)),
   ];
@@ -44,9 +44,9 @@ function orders() {
 }
 
 async function lastResult() {
-  const order = lastToRun(await api.protections(), now());
+  const ran = ranLately(await api.protections(), now());
   // Tonight's list must not look broken for lack of last night's. The order's own page gives the reason.
-  return h('div', {}, order && await resultInBrief(order).catch(() => undefined));
+  return h('div', {}, await Promise.all(ran.map(order => resultInBrief(order).catch(() => undefined))));
 }
 
 /** @param {string} typed a scope */

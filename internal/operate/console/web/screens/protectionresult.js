@@ -27,10 +27,11 @@ export async function protectionResult(query, id) {
   ];
 }
 
-/** The order that ran last, unless that was over a day ago. @param {API.Protection[]} orders @param {number} now */
-export function lastToRun(orders, now) {
-  const ran = orders.filter(order => hasResult(order, now) && Date.parse(order.end ?? '9999') > now - 24 * 3_600_000);
-  return ran.find(order => order.state === 'in_force') ?? ran[0];
+/** The orders that ran longest in the last day, so that one which has just taken another's place does not hide it. @param {API.Protection[]} orders @param {number} now */
+export function ranLately(orders, now) {
+  const mostSummed = 4;
+  const ranFor = (/** @type {API.Protection} */ { start, end }) => Math.min(now, Date.parse(end ?? '9999')) - Math.max(Date.parse(start), now - 24 * 3_600_000);
+  return orders.filter(order => hasResult(order, now) && ranFor(order) > 0).sort((a, b) => ranFor(b) - ranFor(a)).slice(0, mostSummed).sort((a, b) => a.id - b.id);
 }
 
 /** @param {API.Protection} order @param {number} now */
@@ -41,7 +42,7 @@ export async function resultInBrief({ id }) {
   const result = await api.protectionResult(String(id), new URLSearchParams({ limit: '1' }));
   return result.unread < result.transformers && h(result.too_small ? 'p.problem.last-result' : 'p.last-result', {},
     `From ${moment(result.from)} until ${moment(result.until)}, order ${id} saved ${count(result.saved, 'transformer')}. `,
-    `${number(result.over)} still passed a limit, and ${number(result.too_small)} ${result.too_small === 1 ? 'needs' : 'need'} a larger unit. `, link(`/protection/orders/${id}`, 'See which'));
+    `In that time ${number(result.over)} still passed a limit, and of those ${number(result.too_small)} ${result.too_small === 1 ? 'needs' : 'need'} a larger unit. `, link(`/protection/orders/${id}`, 'See which'));
 }
 
 /** @param {API.ProtectionResult} result */
