@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -100,6 +101,21 @@ type Event struct {
 
 	Changes []Change `json:"changes,omitempty"`
 	Limits  []Limit  `json:"limits,omitempty" doc:"In the answer to a call, and in an event's limits."`
+}
+
+// UnusualTerms words what a call changes from the usual, one phrase for each.
+func (c Call) UnusualTerms() (terms []string) {
+	if pct := c.ReboundCeilingPct; pct != 0 && pct != 100 {
+		ceiling := fmt.Sprintf("a feeder ceiling in recovery of %g%% of the no-event peak", pct)
+		if pct > 100 {
+			ceiling += ", which allows a new peak"
+		}
+		terms = append(terms, ceiling)
+	}
+	if c.NoHoldout {
+		terms = append(terms, "no holdout, so its report is only modelled")
+	}
+	return terms
 }
 
 // Promise is what is admitted for the minutes from From up to Until.
@@ -230,17 +246,18 @@ type Change struct {
 
 // ChangeResult gives the consequences of a change, made or only considered.
 type ChangeResult struct {
-	Event       Event     `json:"event" doc:"As it stands, or would stand, after the change."`
-	DryRun      bool      `json:"dry_run,omitempty"`
-	Preview     *Preview  `json:"preview,omitempty" doc:"In the dry run of an amendment, what the new event would get. The event is then the old one."`
-	Target      *Target   `json:"target,omitempty" doc:"The answer to a new target."`
-	Unchanged   bool      `json:"unchanged,omitempty" doc:"There was nothing to cancel: the cut is over, or cancelled already."`
-	BookedKW    float64   `json:"booked_kw" doc:"Firm in the added minutes with the plans booked so far."`
-	MovingKW    float64   `json:"moving_kw" doc:"Expected on top, as acknowledgements let restart slots move."`
-	Homes       int       `json:"homes" doc:"Homes whose plans change."`
-	RecoveredBy time.Time `json:"recovered_by,omitzero" doc:"When the last plan ends, by the first round of new plans. Absent if no home is still held."`
-	ReachedBy   time.Time `json:"reachable_recovered_by,omitzero" doc:"In a dry run, the same without devices that are silent, if that is sooner. They are let go sooner if they return."`
-	IfMissedBy  time.Time `json:"if_missed_recovered_by,omitzero" doc:"In a dry run, when the last of the present plans ends, if that is later. A device that loses its link before the change arrives keeps its plan."`
+	Event       Event      `json:"event" doc:"As it stands, or would stand, after the change."`
+	DryRun      bool       `json:"dry_run,omitempty"`
+	Preview     *Preview   `json:"preview,omitempty" doc:"In the dry run of an amendment, what the new event would get. The event is then the old one."`
+	Target      *Target    `json:"target,omitempty" doc:"The answer to a new target."`
+	Narrowing   *Narrowing `json:"narrowing,omitempty" doc:"In the dry run of a raise that needs homes of the event's holdout."`
+	Unchanged   bool       `json:"unchanged,omitempty" doc:"There was nothing to cancel: the cut is over, or cancelled already."`
+	BookedKW    float64    `json:"booked_kw" doc:"Firm in the added minutes with the plans booked so far."`
+	MovingKW    float64    `json:"moving_kw" doc:"Expected on top, as acknowledgements let restart slots move."`
+	Homes       int        `json:"homes" doc:"Homes whose plans change."`
+	RecoveredBy time.Time  `json:"recovered_by,omitzero" doc:"When the last plan ends, by the first round of new plans. Absent if no home is still held."`
+	ReachedBy   time.Time  `json:"reachable_recovered_by,omitzero" doc:"In a dry run, the same without devices that are silent, if that is sooner. They are let go sooner if they return."`
+	IfMissedBy  time.Time  `json:"if_missed_recovered_by,omitzero" doc:"In a dry run, when the last of the present plans ends, if that is later. A device that loses its link before the change arrives keeps its plan."`
 
 	FormerEnd      time.Time        `json:"former_end,omitzero" doc:"The end of the cut before the change."`
 	FormerRevision int              `json:"former_revision,omitempty" doc:"The revision that was changed. Expect it, to make the change that a dry run showed."`

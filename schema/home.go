@@ -96,6 +96,8 @@ type DeviceState struct {
 	HeldFor []HeldFor `json:"held_for,omitempty" doc:"Why that plan holds it, and on whose orders, in order of time. Given when one home is read."`
 	Summary string    `json:"summary,omitempty" doc:"Whether it is held, why, and when that ends, in words. Given when one home is read."`
 
+	SetAside string `json:"set_aside,omitempty" doc:"Why nothing is promised from it, if its data is set aside. Given when one home is read."`
+
 	CredentialVersion Version `json:"credential_version,omitempty" doc:"Given when one home is read."`
 }
 

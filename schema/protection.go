@@ -79,6 +79,7 @@ type Overloads struct {
 	Feeders       []FeederOverload `json:"feeders,omitempty" doc:"Present if limit_kw was given."`
 	Limits        []LimitOverload  `json:"limits,omitempty" doc:"Each rating and each order's limit that lies wholly in scope. The longest over come first."`
 	Stricter      []Protection     `json:"stricter,omitempty" doc:"Orders that hold the same feeders under limit_kw or less, in some of the same time. The lowest limit applies."`
+	AtStake       []CutAtStake     `json:"at_stake,omitempty" doc:"Booked cuts that run or recover under limit_kw, unless that is no lower than the replaced order's. They may fall short. The first 100."`
 }
 
 // FeederShare is one feeder's part of an order's limit.

@@ -33,6 +33,7 @@ type Source struct {
 	State       SourceState `json:"state" enum:"suspect,set_aside" doc:"A suspect source is used only where it errs the safe way. One set aside teaches nothing."`
 	Reason      string      `json:"reason" doc:"A code, such as reversed or frozen."`
 	Message     string      `json:"message"`
+	NextStep    string      `json:"next_step,omitempty" doc:"How it comes to be trusted again."`
 	Since       time.Time   `json:"since"`
 	CostKW      float64     `json:"cost_kw" doc:"An estimate of the headroom or the cut that is given up for the doubt."`
 }

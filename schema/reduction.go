@@ -152,7 +152,7 @@ type SettlementTotal struct {
 	UnsettledKWh float64            `json:"unsettled_kwh" doc:"cut_kwh less the part of settled_kwh that is not holdout_kwh. The report also counts homes in scope that earn no credit, such as those that held no plan, were excused or ignored theirs."`
 	Holdouts     int                `json:"holdouts,omitempty" doc:"The rows of homes that were left out. They are not listed while the holdout is secret."`
 	HoldoutKWh   float64            `json:"holdout_kwh,omitempty" doc:"Their part of settled_kwh, which is paid on top of the cut."`
-	ScaledBy     float64            `json:"scaled_by,omitempty" doc:"The factor that has moved the credits to the holdout's total, if there is one."`
+	ScaledBy     float64            `json:"scaled_by,omitempty" doc:"The factor that has moved the credits to the report's total, which is the holdout's or a blend, if there is one."`
 	Feeders      []FeederSettlement `json:"feeders"`
 	Held         []HeldRows         `json:"held,omitempty" doc:"The rows that wait for an operator's ruling."`
 	Rulings      []Ruling           `json:"rulings,omitempty"`

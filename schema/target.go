@@ -19,6 +19,21 @@ type Target struct {
 	Reason     string    `json:"reason,omitempty" doc:"Why it was scaled down or refused, or that some later minutes have less."`
 }
 
+// PresentAsk returns the ask that stands, and its answer: the latest target's, or else the call's, which has no From.
+func (e Event) PresentAsk() Target {
+	if targets := e.Targets(); len(targets) > 0 {
+		return targets[len(targets)-1]
+	}
+	return Target{AskedKW: e.AskedKW, AdmittedKW: e.AdmittedKW, Decision: e.Decision, Reason: e.Reason}
+}
+
+// Narrowing says how a raise would shrink an event's holdout.
+type Narrowing struct {
+	Homes int    `json:"homes" doc:"Those in the holdout now."`
+	Kept  int    `json:"kept" doc:"Those that would stay in it."`
+	Note  string `json:"note" doc:"What that does to the report, in words."`
+}
+
 // Targets lists those that have moved the event's ask, in order.
 func (e Event) Targets() (targets []Target) {
 	for _, change := range e.Changes {

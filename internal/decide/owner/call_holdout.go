@@ -275,12 +275,30 @@ func (s *section) atFullDepth(planned planner.Order) planner.Order {
 
 // needsSpares reports whether so much, of a capacity at full depth, leaves no room for the rest of an event's holdout.
 func (s *section) needsSpares(e *shard.Event, wanted, capacity protocol.Watts) bool {
+	return s.leftOut(e).NeedsSpares(wanted, capacity)
+}
+
+// LeftOut counts a section's part of an event's holdout.
+type LeftOut struct {
+	// Spare are those of the Drawn homes that the call had room to leave out. Homes are all of the event's, if any is spare.
+	Drawn, Spare, Homes int
+}
+
+// NeedsSpares reports whether so much, of a capacity at full depth, leaves no room for the spare homes.
+func (l LeftOut) NeedsSpares(wanted, capacity protocol.Watts) bool {
+	return l.Homes > 0 && holdout.Room(float64(wanted), float64(capacity))*float64(l.Homes) < float64(l.Spare)
+}
+
+func (s *section) leftOut(e *shard.Event) (l LeftOut) {
 	draw := e.Draw(s.index)
-	if draw == nil || draw.Core == nil {
-		return false
+	if draw == nil {
+		return l
 	}
-	_, homes := s.order(&e.Order)
-	return holdout.Room(float64(wanted), float64(capacity))*float64(homes) < float64(len(draw.Homes)-len(draw.Core.Homes))
+	if l.Drawn = len(draw.Homes); draw.Core != nil {
+		l.Spare = l.Drawn - len(draw.Core.Homes)
+		_, l.Homes = s.order(&e.Order)
+	}
+	return l
 }
 
 // outgrowsHoldout tells whether an event's latest target needs the homes that its call had room to leave out.

@@ -33,6 +33,7 @@ type SectionRest struct {
 	From protocol.Minute `json:",omitempty"`
 	// Steps is its promise in each minute, and Unfit the part of that which passes the nameplates of the devices that it may still hold.
 	Steps, Unfit commitment.Profile `json:",omitempty"`
+	LeftOut      LeftOut            `json:",omitzero"`
 }
 
 // Within returns its promise in some of the minutes that it was asked about. An owner of the last release tells only the worst.
@@ -112,7 +113,7 @@ func (s *section) planRaise(e *shard.Event, q *RestQuery, into **reach) *Errand 
 
 // rest returns the section's answer. The reach is nil if it has planned no raise.
 func (s *section) rest(e *shard.Event, span commitment.Span, planned *reach) SectionRest {
-	rest := SectionRest{Transformer: s.firstTransformer(), Steps: e.Promised(s.index).Within(span)}
+	rest := SectionRest{Transformer: s.firstTransformer(), Steps: e.Promised(s.index).Within(span), LeftOut: s.leftOut(e)}
 	rest.Promised, rest.Unfit = rest.Steps.Lowest(span), rest.Steps.Over(commitment.Flat(span, s.owner.state.Resources(span, s.members...).Rated))
 	rest.Drag, _ = e.Commitment(s.index).Drag.Within(span).Peak()
 	if rest.Most = rest.Promised; planned != nil {

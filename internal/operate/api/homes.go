@@ -91,10 +91,26 @@ func (s *service) home(ctx context.Context, id string) (schema.Home, story.Telle
 	}
 	slices.SortStableFunc(teller.Booked, func(a, b schema.Event) int { return a.Call.Start.Compare(b.Call.Start) })
 	home.Ahead = teller.Ahead(home, s.backend.Now())
+	story.LetGo(&home, s.backend.Now())
+	s.markSetAside(ctx, &home)
 	for i, device := range home.Devices {
 		home.Devices[i].Summary = teller.Summary(device, s.backend.Now())
 	}
 	return home, teller, err
+}
+
+// markSetAside does nothing if the doubts cannot be read, since the home is of use without them.
+func (s *service) markSetAside(ctx context.Context, home *schema.Home) {
+	const all = 100_000
+	if len(home.Devices) == 0 {
+		return
+	}
+	quality, _ := s.backend.Quality(ctx, schema.QualityQuery{Kind: schema.SourceDevice, Scope: schema.Scope{home.Feeder}, Limit: all})
+	for _, source := range quality.Sources {
+		if i := slices.IndexFunc(home.Devices, func(d schema.DeviceState) bool { return d.ID == source.ID }); i >= 0 && source.State == schema.SourceSetAside {
+			home.Devices[i].SetAside = source.Message
+		}
+	}
 }
 
 func (s *service) story(ctx context.Context, in *storyInput) (schema.Story, error) {

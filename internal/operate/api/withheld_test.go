@@ -74,6 +74,10 @@ func (b *backend) Home(context.Context, string) (schema.Home, error) {
 	return schema.Home{ID: "home", Transformer: "street", Feeder: "oak", Devices: heldHeater(), Season: &schema.HomeSeason{Hours: 7777}}, nil
 }
 
+func (b *backend) Quality(context.Context, schema.QualityQuery) (schema.Quality, error) {
+	return schema.Quality{}, nil
+}
+
 func (b *backend) Ledger(context.Context, string, schema.Span) (schema.Ledger, error) {
 	return schema.Ledger{Devices: heldHeater()}, nil
 }

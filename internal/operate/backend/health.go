@@ -71,7 +71,7 @@ func (b *Backend) Health() schema.Health {
 		problem(schema.Degraded, "the link from %s to %s is down, so messages go through another server", link.from, link.to)
 	}
 	if n := Leaderless(status); n > 0 && health.State != schema.Down {
-		problem(schema.Degraded, "%d groups have no leader", n)
+		problem(schema.Degraded, "there is no leader in %s", schema.Count(n, "group"))
 	}
 	for _, m := range status.Members {
 		if fault := b.clockOf(m).fault(m.Name); fault != "" {

@@ -107,6 +107,14 @@ func (b *Backend) SetWeather(ctx context.Context, by string, weather []grid.Weat
 	return b.order(ctx, by, "", &control.SetWeather{Zones: weather})
 }
 
+var nextSteps = map[schema.SourceKind]string{
+	schema.SourceMeter:   "It returns by itself once its readings are sound. If this lasts, have the meter and its feed checked.",
+	schema.SourceHistory: "It does not return by itself. Correct the file, and import it again.",
+	schema.SourceHouses:  "It returns once sound readings are sent. Check the feed or the file of house meters.",
+	schema.SourceWeather: "It returns by itself once its forecasts are sound. If this lasts, check the weather feed.",
+	schema.SourceDevice:  "It returns by itself when its fault stops. If this lasts, ask the resident or the maker to check it.",
+}
+
 // Quality implements api.Fleet.
 func (b *Backend) Quality(ctx context.Context, query schema.QualityQuery) (schema.Quality, error) {
 	reach, err := b.reach(ctx, query.Scope)
@@ -128,5 +136,8 @@ func (b *Backend) Quality(ctx context.Context, query schema.QualityQuery) (schem
 		all.Add(zone, query.Kind)
 	}
 	all.Trim(ask.Limit)
+	for i := range all.Sources {
+		all.Sources[i].NextStep = nextSteps[all.Sources[i].Kind]
+	}
 	return schema.Quality{AsOf: b.Now(), Kinds: all.Kinds, Sources: all.Sources, Incomplete: missing}, nil
 }

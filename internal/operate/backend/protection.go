@@ -64,9 +64,11 @@ func (b *Backend) foresee(ctx context.Context, change *control.Protect, query *o
 	var budgets []budget.Budget
 	var proposed budget.Budget
 	var stricter []schema.Protection
+	var atStake []schema.CutAtStake
 	reach, err := read(ctx, b, func(s *control.State) (reach control.Reach, err error) {
 		if query.Order, reach, err = s.ProtectionFor(change, now); err == nil && change.Limit != 0 {
 			proposed, stricter = s.BudgetOf(&query.Order), s.StricterThan(&query.Order, change.Replaces, now)
+			atStake = s.AtStakeUnder(&query.Order, change.Replaces, now)
 		}
 		budgets = s.Budgets()
 		return reach, err
@@ -97,7 +99,7 @@ func (b *Backend) foresee(ctx context.Context, change *control.Protect, query *o
 		parts[i] = *replies[i].View.Overloads
 	}
 	sum := owner.SumOverloads(parts, query.Limit)
-	sum.AsOf, sum.MissingShards, sum.Stricter = cmp.Or(sum.AsOf, now.Time()), missing, stricter
+	sum.AsOf, sum.MissingShards, sum.Stricter, sum.AtStake = cmp.Or(sum.AsOf, now.Time()), missing, stricter, atStake
 	sum.Until = (minuteOf(sum.AsOf) + planner.Foresight).Start().Time()
 	addLimits(sum, append(slices.Clip(budgets), proposed), replies, now.Minute())
 	return *sum, nil

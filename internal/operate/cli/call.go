@@ -188,8 +188,15 @@ func (s *session) writeCallConsequences(w io.Writer, call *schema.Call) error {
 			ask = power(call.AskKW + call.AskKWPerHome*float64(preview.Homes))
 		}
 		p.line("You are asking for %s.", ask)
+		writeTerms(p, *call)
 		s.writePreview(p, preview)
 	})
+}
+
+func writeTerms(p page, call schema.Call) {
+	for _, term := range call.UnusualTerms() {
+		p.line("It would have %s.", term)
+	}
 }
 
 // showDecision prints the answer to a call, and fails if it was a refusal.

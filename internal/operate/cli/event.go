@@ -70,7 +70,7 @@ func eventTitle(event schema.Event) string {
 }
 
 func eventState(event schema.Event) string {
-	state := strings.ReplaceAll(string(event.Decision), "_", " ")
+	state := strings.ReplaceAll(string(event.PresentAsk().Decision), "_", " ")
 	if event.Cancelled {
 		state = "cancelled"
 	}
@@ -96,18 +96,24 @@ func listEvents(s *session, _ []string) error {
 func (s *session) writeEvents(p page, events []schema.Event) {
 	p.heading("EVENT", "STATE", "START", "END", "ASKED", "ADMITTED", "EXPECTED", "CALLED BY")
 	for _, e := range events {
-		asked := power(e.AskedKW)
-		if e.Shed != "" {
-			asked = "all"
-		}
+		asked := askedFor(e, e.PresentAsk().AskedKW)
 		p.row(eventTitle(e), eventState(e), s.local(e.Call.Start), s.local(e.End), asked, admitted(e), expected(e), e.CalledBy)
 	}
 }
 
+// askedFor writes an ask of an event. One for all that there is has no figure unless it was given something.
+func askedFor(event schema.Event, kw float64) string {
+	if event.Shed != "" || event.Call.AllAvailable && kw == 0 {
+		return "all"
+	}
+	return power(kw)
+}
+
 func (s *session) writeEvent(p page, event schema.Event) {
+	ask := event.PresentAsk()
 	p.row("Event", eventTitle(event)+": "+eventState(event))
-	if event.Reason != "" {
-		p.row("Reason", event.Reason)
+	if ask.Reason != "" {
+		p.row("Reason", ask.Reason)
 	}
 	p.row("Called", s.local(event.CalledAt)+" by "+event.CalledBy)
 	p.row("Scope", cmp.Or(event.Shed, strings.Join(event.Call.Scope, ", "), "whole fleet")+", "+schema.Count(event.Homes, "home"))
@@ -115,7 +121,16 @@ func (s *session) writeEvent(p page, event schema.Event) {
 	if event.Unconfirmed {
 		p.row("If confirmed", "until "+s.local(event.UnconfirmedEnd))
 	}
-	if event.Shed == "" {
+	for _, term := range event.Call.UnusualTerms() {
+		p.row("With", term)
+	}
+	switch {
+	case event.Shed != "":
+	case !ask.From.IsZero():
+		p.row("Asked", fmt.Sprintf("%s from %s; %s at the call", power(ask.AskedKW), s.local(ask.From), power(event.AskedKW)))
+	case askedFor(event, event.AskedKW) == "all":
+		p.row("Asked", "all that is available")
+	default:
 		p.row("Asked", fmt.Sprintf("%s (%s kW a home)", power(event.AskedKW), perHome(cmp.Or(event.Call.AskKWPerHome, event.AskedKW/float64(max(event.Homes, 1))))))
 	}
 	s.writeSteps(p, event.Steps)

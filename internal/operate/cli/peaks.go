@@ -107,6 +107,7 @@ func (s *session) amendEvent(id protocol.EventID, change schema.ChangeRequest) e
 		if least := result.Preview.Offers[0].MinKW; least > 0 {
 			p.line("Its minimum would be %s.", power(least))
 		}
+		writeTerms(p, result.Event.Call)
 		s.writePreview(p, *result.Preview)
 	}
 	if change.DryRun {
@@ -217,7 +218,10 @@ func (s *session) callSeries(typed *seriesFlags) error {
 				series.Peaks[i].ShownKW = &preview.Offers[0].FirmKW
 			}
 		}
-		return writePage(w, func(p page) { s.writeSeriesPreview(p, result.Previews) })
+		return writePage(w, func(p page) {
+			writeTerms(p, typed.Call)
+			s.writeSeriesPreview(p, result.Previews)
+		})
 	})
 	if err != nil {
 		return err

@@ -104,6 +104,7 @@ func newSetProgrammeCommand() *cobra.Command {
 		if err = errors.Join(err, unread); err != nil {
 			return err
 		}
+		old := terms
 		overlay(s, "from", &terms.From, span.From)
 		overlay(s, "until", &terms.Until, span.Until)
 		overlay(s, "rate", &terms.RatePerKWh, given.RatePerKWh)
@@ -116,6 +117,9 @@ func newSetProgrammeCommand() *cobra.Command {
 			return exitError{2, fmt.Errorf("no programme is named %q, and a new one needs --from, --until, --rate and --currency", args[0])}
 		}
 		s.shown = terms.Version
+		if err := s.confirmDropped(old, terms); err != nil {
+			return err
+		}
 		return s.done(s.change().SetProgramme(s.ctx, terms), "Programme %s runs from %s until %s, and pays %s %s a kWh. A home's limits: %s.",
 			terms.Name, s.format(terms.From, dated), s.format(terms.Until, dated), terms.RatePerKWh, strings.ToUpper(terms.Currency), limitsOf(terms))
 	}))
@@ -125,10 +129,29 @@ func newSetProgrammeCommand() *cobra.Command {
 	flags.StringVar(&given.RatePerKWh, "rate", "", "what a kWh earns, as a `decimal` such as 0.55")
 	flags.StringVar(&given.Currency, "currency", "", "its ISO `code`, such as USD")
 	flags.IntVar(&given.MaxEvents, "max-events", 0, "for each home, in the season; 0 for no limit")
-	flags.Float64Var(&given.MaxHours, "max-hours", 0, "of cut for each home, in the season")
-	flags.IntVar(&given.MaxEventsPerDay, "max-events-per-day", 0, "for each home")
-	flags.Float64Var(&given.MaxHoursPerDay, "max-hours-per-day", 0, "of cut for each home")
-	return command
+	flags.Float64Var(&given.MaxHours, "max-hours", 0, "of cut for each home, in the season; 0 for no limit")
+	flags.IntVar(&given.MaxEventsPerDay, "max-events-per-day", 0, "for each home; 0 for no limit")
+	flags.Float64Var(&given.MaxHoursPerDay, "max-hours-per-day", 0, "of cut for each home; 0 for no limit")
+	return confirming(command)
+}
+
+// confirmDropped asks before new dates leave events in no season.
+func (s *session) confirmDropped(old, terms schema.Programme) error {
+	if old.New || !terms.From.After(old.From) && !terms.Until.Before(old.Until) {
+		return nil
+	}
+	events, err := s.Events(s.ctx)
+	var lines []string
+	for _, e := range slices.Backward(events) {
+		has := func(p schema.Programme) bool { return !e.Call.Start.Before(p.From) && e.Call.Start.Before(p.Until) }
+		if e.Decision != schema.Refused && e.End.After(e.Call.Start) && has(old) && !has(terms) {
+			lines = append(lines, fmt.Sprintf("  Event %s, from %s", eventTitle(e), s.local(e.Call.Start)))
+		}
+	}
+	if len(lines) == 0 {
+		return err
+	}
+	return s.confirm(saying(nil, "These events would be outside the season, and their homes would be paid nothing:\n%s", strings.Join(lines, "\n")))
 }
 
 // overlay sets a field if its flag was given.
@@ -229,7 +252,7 @@ func showSeasonUse(s *session, args []string) error {
 	return s.show(use, err, func(p page) {
 		p.line("%s average %.1f hours of cuts, with those that are booked.", schema.Count(use.Homes, "home"), use.MeanHours)
 		if use.Programme.MaxEvents > 0 || use.Programme.MaxHours > 0 {
-			p.line("%d have reached a limit of the season, and %d more have used four fifths of one.", use.Spent, use.Near)
+			p.line("At a limit of the season: %d. Past four fifths of one: %d more.", use.Spent, use.Near)
 		}
 		p.gap()
 		p.heading("HOME", "FEEDER", "EVENTS", "HOURS", "OF THOSE BOOKED", "EVENTS LEFT", "HOURS LEFT")

@@ -87,7 +87,7 @@ func (s *session) writeProtectConsequences(w io.Writer, request schema.OverloadR
 	if request.DurationMin > 0 {
 		lasts = fmt.Sprintf("It lasts %s.", schema.Count(request.DurationMin, "minute"))
 	}
-	return saying(nil, "%s\n%s", strings.Join(describeOverloads(overloads), "\n"), lasts)(w)
+	return saying(nil, "%s\n%s", strings.Join(s.describeOverloads(overloads), "\n"), lasts)(w)
 }
 
 func orderNumber(text string) (int, error) {
@@ -225,7 +225,7 @@ func newOverloadsCommand(use, short string) *cobra.Command {
 	return command
 }
 
-func describeOverloads(o schema.Overloads) []string {
+func (s *session) describeOverloads(o schema.Overloads) []string {
 	lines := describeTransformerOverloads(o)
 	if o.MissingShards > 0 {
 		lines = append(lines, incomplete(o.MissingShards))
@@ -233,6 +233,7 @@ func describeOverloads(o schema.Overloads) []string {
 	for _, other := range o.Stricter {
 		lines = append(lines, fmt.Sprintf("Order %d already holds this load under %g kW, and the lowest limit applies. To raise it, run 'rebound protect change %[1]d'.", other.ID, other.PresentLimitKW))
 	}
+	lines = append(lines, s.describeAtStake(o.AtStake, "this limit")...)
 	describe := func(what string, p schema.LoadProspect) {
 		lines = append(lines, fmt.Sprintf("%s would reach %.0f kW, and pass its %.0f kW for %s. With the order it would reach %.0f kW, and pass it for %s.",
 			what, p.PeakKW, p.LimitKW, schema.Count(p.OverMin, "minute"), p.ProtectedPeakKW, schema.Count(p.ProtectedOverMin, "minute")))
@@ -268,7 +269,7 @@ var remedies = map[schema.Remedy]string{
 }
 
 func (s *session) writeOverloads(p page, o schema.Overloads) {
-	for _, line := range describeOverloads(o) {
+	for _, line := range s.describeOverloads(o) {
 		p.line("%s", line)
 	}
 	if len(o.List) > 0 {

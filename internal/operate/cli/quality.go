@@ -33,7 +33,7 @@ func showQuality(s *session, query schema.QualityQuery) error {
 		}
 		for _, source := range quality.Sources {
 			state := strings.ReplaceAll(string(source.State), "_", " ")
-			p.row(source.Kind, source.ID, cmp.Or(source.Feeder, "-"), state, s.local(source.Since), power(source.CostKW), source.Message)
+			p.row(source.Kind, source.ID, cmp.Or(source.Feeder, "-"), state, s.local(source.Since), power(source.CostKW), source.Message+" "+source.NextStep)
 		}
 		p.stopsAt(len(quality.Sources), cmp.Or(query.Limit, usuallyListed))
 		p.missing(quality.Incomplete)

@@ -92,11 +92,16 @@ func (s *session) describeRated(result schema.RatingsResult) (lines []string) {
 	for _, row := range result.NeedsConfirming {
 		lines = append(lines, fmt.Sprintf("For %s, %s.", row.ID, row.Message))
 	}
-	for _, cut := range result.AtStake {
-		lines = append(lines, fmt.Sprintf("Event %s has %s admitted from %s to %s, and may fall short under a lower rating.",
-			eventTitle(schema.Event{ID: cut.Event, Call: schema.Call{Name: cut.Name}}), power(cut.AdmittedKW), s.local(cut.Start), s.local(cut.End)))
-	}
+	lines = append(lines, s.describeAtStake(result.AtStake, "a lower rating")...)
 	return append(lines, fmt.Sprintf("That is %s.", schema.Count(result.Changed, "change")))
+}
+
+func (s *session) describeAtStake(cuts []schema.CutAtStake, under string) (lines []string) {
+	for _, cut := range cuts {
+		lines = append(lines, fmt.Sprintf("Event %s has %s admitted from %s to %s, and may fall short under %s.",
+			eventTitle(schema.Event{ID: cut.Event, Call: schema.Call{Name: cut.Name}}), power(cut.AdmittedKW), s.local(cut.Start), s.local(cut.End), under))
+	}
+	return lines
 }
 
 func (s *session) writeRated(p page, result schema.RatingsResult) {

@@ -85,7 +85,7 @@ func showSettled(s *session, id protocol.EventID, _ []string) error {
 			p.row("Left out", grouped.Sprintf("%.1f kWh of that, for %s that showed the baseline and earn what like homes did", tenths(total.HoldoutKWh), schema.Count(total.Holdouts, "home")))
 		}
 		if total.ScaledBy != 0 {
-			p.row("Scaled by", fmt.Sprintf("%.3f, to the holdout's total", total.ScaledBy))
+			p.row("Scaled by", fmt.Sprintf("%.3f, to the report's total", total.ScaledBy))
 		}
 		p.row("In no row", grouped.Sprintf("%.1f kWh. %s", tenths(total.UnsettledKWh), inNoRow(total.UnsettledKWh)))
 		p.row("Reported", grouped.Sprintf("%.1f kWh cut", tenths(total.CutKWh)))

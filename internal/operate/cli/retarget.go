@@ -66,12 +66,19 @@ func (s *session) writeTarget(p page, result schema.ChangeResult) {
 		p.line("The new target of event %s %s refused. %s", eventTitle(event), verb, target.Reason)
 		return
 	}
-	p.line("The target of event %s %s %s, from %s to %s.", eventTitle(event), verb, power(target.AdmittedKW), s.local(target.From), s.local(event.End))
+	admittedKW := target.AdmittedKW
+	if result.DryRun && target.Decision == schema.ScaledDown {
+		admittedKW = roundedDown(admittedKW)
+	}
+	p.line("The target of event %s %s %s, from %s to %s.", eventTitle(event), verb, power(admittedKW), s.local(target.From), s.local(event.End))
 	p.row("Asked", fmt.Sprintf("%s (%s kW a home)", power(target.AskedKW), perHome(target.AskedKW/float64(max(event.Homes, 1)))))
 	if target.Decision == schema.ScaledDown {
 		p.row("Scaled down", target.Reason)
 	} else if target.Reason != "" {
 		p.row("Note", target.Reason)
+	}
+	if result.Narrowing != nil {
+		p.row("Holdout", result.Narrowing.Note)
 	}
 }
 

@@ -78,6 +78,7 @@ func TestAnOrdersLimitIsChangedAndItsNightIsLookedBackOn(t *testing.T) {
 		if now, was := orders[0], orders[1]; now.LimitKW != 260 || was.EndedBy != "ana" || !now.Start.Equal(was.End) || !now.End.Equal(was.Start.Add(10*time.Hour)) {
 			t.Errorf("%+v took the place of %+v", now, was)
 		}
+		b.await(".last-result", "2 need a larger unit")
 		b.click("td button", "Change limit…")
 		b.refusedAfter(func() { says(t, town, "protect change 3 --limit-kw 240 --yes", "under 240 kW") })
 		b.await("dialog > .problem", "ended or changed by admin")

@@ -79,6 +79,7 @@ func TestAMistakeIsNamedAndCanBePutRight(t *testing.T) {
 		b.await("dialog", "leave it blank for none")
 		b.fillIn("max_hours", "", "first", "2027-03-01", "last", "2027-03-02")
 		b.await("dialog .dropped li", "Event 2")
+		says(t, town, "programme set winter --from 2027-03-01", "would be paid nothing", "Event 2", "nothing was changed")
 	})
 }
 

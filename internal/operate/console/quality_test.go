@@ -70,4 +70,6 @@ func TestEveryInterfaceSaysWhatDataIsDoubted(t *testing.T) {
 	b.do(chromedp.Navigate(linkFor(t, town, town.Profile.Servers[0], "vic", schema.RoleViewer)))
 	b.click("nav a", "Data")
 	b.await("td", why)
+	b.find("tr", "history", `found.textContent.includes("It does not return by itself. Correct the file")`)
+	says(t, town, "quality", "Correct the file, and import it again.")
 }

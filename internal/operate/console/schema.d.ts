@@ -21,7 +21,7 @@ declare namespace API {
   interface Car { due?: string; needs_kwh?: number; state: 'wants' | 'full' | 'asleep' }
   interface Change { admitted_kw?: number; at: string; by: string; by_min?: number; cancel?: boolean; end: string; pending?: boolean; request_id: string; target?: Target }
   interface ChangeRequest { amend?: Amendment; by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string; retarget?: Retarget; shown_kw?: number }
-  interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; if_missed_recovered_by?: string; moving_kw: number; outstanding: Outstanding; preview?: Preview; reachable_recovered_by?: string; recovered_by?: string; taken_over_by?: number; target?: Target; unchanged?: boolean }
+  interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; if_missed_recovered_by?: string; moving_kw: number; narrowing?: Narrowing; outstanding: Outstanding; preview?: Preview; reachable_recovered_by?: string; recovered_by?: string; taken_over_by?: number; target?: Target; unchanged?: boolean }
   interface ClockStart { origin: string }
   interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null; sites?: Site[] | null; time: TimeStatus; upgrade: Upgrade; workers?: Worker[] | null }
   interface ComingAccount { account?: string; from: string }
@@ -34,7 +34,7 @@ declare namespace API {
   interface DeviceCounts { armed: number; current: number; planned: number }
   interface DeviceFigures { battery?: boolean; booked?: boolean; device: string; held?: number; issued?: number; kind?: string; normal?: number; owed?: number; rated: number; running?: number; strips?: number; usable?: number }
   interface DeviceRow { capacity_kwh?: number; device_id: string; home_id: string; kind: string; may_export?: boolean; min_rest_s: number; min_run_s: number; rated_kw: number; reserve_kwh?: number; round_trip_pct?: number; status: 'active' | 'removed'; strips_kw: number }
-  interface DeviceState { car?: Car; course?: Course; credential_version?: number; held?: number; held_for?: HeldFor[] | null; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery' | 'water_heater' | 'car_charger'; last_report?: string; mode: number; outstanding?: boolean; plan_unknown?: boolean; plans?: Plan[] | null; power_kw: number; rated_kw: number; reading?: string; setpoint_c?: number; silent?: boolean; stored_kwh?: number; summary?: string; withheld?: boolean }
+  interface DeviceState { car?: Car; course?: Course; credential_version?: number; held?: number; held_for?: HeldFor[] | null; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery' | 'water_heater' | 'car_charger'; last_report?: string; mode: number; outstanding?: boolean; plan_unknown?: boolean; plans?: Plan[] | null; power_kw: number; rated_kw: number; reading?: string; set_aside?: string; setpoint_c?: number; silent?: boolean; stored_kwh?: number; summary?: string; withheld?: boolean }
   interface Diff { added: number; changed: number; removed?: number; skipped?: number; unchanged: number }
   interface Draw { cold_c: number; cycle_kw: number; later_kw: number; mean_kw: number; meter_before_kw: number; metered: boolean; power_kw: number; seed: string; stratum: string; unit: string; weight: number }
   interface Entry { action?: Action; at: string; device?: string; echo?: boolean; events?: number[] | null; figures?: BookingFigures; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
@@ -99,6 +99,7 @@ declare namespace API {
   interface MeterHour { at: string; baseline_kw: number; load_kw: number; metered_kw: number; reported_kw: number }
   interface MeterReading { end: string; interval_s: number; load_kw: number; transformer: string }
   interface Move { transformer: string }
+  interface Narrowing { homes: number; kept: number; note: string }
   interface NeedsConfirming { reasons: string[] | null; rows?: RowError[] | null }
   interface NewMember { address?: string; gateway?: boolean; name: string; worker?: boolean }
   interface Note { at: number; kind: number; number: number; plan: number; until?: number }
@@ -110,7 +111,7 @@ declare namespace API {
   interface Outstanding { reachable: number; shards: number; silent: number }
   interface Overload { chance: number; feeder: string; from?: string; held_homes: number; homes: number; limit_kw: number; mean_kw: number; over_min: number; peak_at: string; peak_kw: number; protected: boolean; protected_over_min: number; remedy: 'saved' | 'eased' | 'beyond' | 'unknown' | 'outside'; transformer: string; until?: string }
   interface OverloadRequest { at_once?: boolean; duration_min?: number; limit?: number; limit_kw?: number; replaces?: number; scope?: string[] | null; start?: string }
-  interface Overloads { as_of: string; feeders?: FeederOverload[] | null; held_homes: number; homes: number; likely: number; limits?: LimitOverload[] | null; list: Overload[] | null; missing_shards?: number; over_min: number; pending?: number; protected_over_min: number; saved: number; stricter?: Protection[] | null; taking_turns: number; transformers: number; until: string }
+  interface Overloads { as_of: string; at_stake?: CutAtStake[] | null; feeders?: FeederOverload[] | null; held_homes: number; homes: number; likely: number; limits?: LimitOverload[] | null; list: Overload[] | null; missing_shards?: number; over_min: number; pending?: number; protected_over_min: number; saved: number; stricter?: Protection[] | null; taking_turns: number; transformers: number; until: string }
   interface PastOverrides { home_hours: number; overrides: number; version?: number }
   interface Payment { amount: string; corrected?: string; currency: string; from: string; overrides: number; paid_kwh: number; rows: number; settled_kwh: number; statement: string; until: string }
   interface Peak { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; no_holdout?: boolean; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; shown_kw?: number; start: string }
@@ -160,7 +161,7 @@ declare namespace API {
   interface SignOn { ca_pem?: string; client_id?: string; client_secret?: string; groups_claim?: string; issuer?: string; name_claim?: string; roles?: GroupRole[] | null; scopes?: string; session_hours?: number; sessions?: Operator[] | null; version?: number }
   interface Site { gateways?: string[] | null; name: string; outlived: boolean; reason: string; servers?: string[] | null }
   interface Skipped { events: number[] | null; from: string; until: string }
-  interface Source { cost_kw: number; feeder?: string; home?: string; id: string; kind: 'meter' | 'history' | 'house_meters' | 'weather' | 'device'; message: string; reason: string; since: string; state: 'suspect' | 'set_aside'; transformer?: string }
+  interface Source { cost_kw: number; feeder?: string; home?: string; id: string; kind: 'meter' | 'history' | 'house_meters' | 'weather' | 'device'; message: string; next_step?: string; reason: string; since: string; state: 'suspect' | 'set_aside'; transformer?: string }
   interface Statement { amount: string; currency: string; events: number[] | null; from: string; id: string; issued_at: string; issued_by: string; lines: number; overrides: number; paid_kwh: number; programme: string; rate_per_kwh: string; rows: number; settled_kwh: number; skipped?: Skipped[] | null; until: string }
   interface StatementLine { account: string; amount: string; currency: string; events: number; holdout_kwh?: number; holdouts?: number; homes: string[] | null; overrides: number; paid_kwh: number; settled_kwh: number }
   interface Status { as_of?: string; at_risk_kw: number; awaited?: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; outstanding?: Outstanding; reporting: number; speed?: number; time_unsure?: boolean; time_zone: string; transformers: number; unheard?: number; zone_offsets?: ZoneOffset[] | null }

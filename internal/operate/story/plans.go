@@ -190,6 +190,9 @@ func (t Teller) Summary(d schema.DeviceState, now time.Time) string {
 		return name + " has not said which plan it holds since the restore."
 	}
 	sentences := slices.Concat([]string{name + t.describeCourse(d)}, t.describeCar(d.Car), t.describeEvents(d), t.describeReasons(d, now))
+	if d.SetAside != "" {
+		sentences = append(sentences, "It is set aside.", d.SetAside)
+	}
 	switch {
 	case d.Silent && d.LastReport.IsZero():
 		sentences = append(sentences, "It has not been heard from.")

@@ -9,6 +9,30 @@ import (
 	"northmere.example/rebound/schema"
 )
 
+func TestAnExcludedHomeIsBeingLetGo(t *testing.T) {
+	now := time.Date(2027, 1, 18, 18, 0, 0, 0, time.UTC)
+	for name, c := range map[string]struct {
+		exclude func(*schema.Home)
+		want    string
+	}{
+		"unenrolled":      {func(h *schema.Home) { h.Unenrolled = true }, "is being let go"},
+		"medical":         {func(h *schema.Home) { h.Medical = true }, "is being let go"},
+		"opted out":       {func(h *schema.Home) { h.OptOuts = []schema.OptOut{{From: now, Until: now.Add(24 * time.Hour)}} }, "is being let go"},
+		"opted out later": {func(h *schema.Home) { h.OptOuts = []schema.OptOut{{From: now.Add(24 * time.Hour)}} }, "serves the cut"},
+	} {
+		home := schema.Home{Devices: []schema.DeviceState{{ID: "d", HeldFor: []schema.HeldFor{
+			{Reason: schema.ForCut, Event: 5, From: now, Until: now.Add(time.Hour)},
+			{Reason: schema.ForRecovery, Event: 5, From: now.Add(time.Hour), Until: now.Add(2 * time.Hour)},
+		}}}}
+		c.exclude(&home)
+		LetGo(&home, now)
+		got := Teller{Zone: time.UTC, Devices: home.Devices}.Summary(home.Devices[0], now)
+		if strings.Count(got, c.want) != 1 || strings.Contains(got, "being let go") == strings.Contains(got, "event 5") {
+			t.Errorf("%s: %s", name, got)
+		}
+	}
+}
+
 func TestThePlanThatFirstHeldAHomeIsNotHidden(t *testing.T) {
 	const start protocol.Minute = 30_000_000
 	caps := protocol.Schedule{{From: start, Watts: 3000}, {From: start + 25}, {From: start + 90, Watts: -1}}

@@ -8,6 +8,31 @@ import (
 	"northmere.example/rebound/schema"
 )
 
+// LetGo gives withdrawal as the reason for what is left of an excluded home's plans. They may run until there is room to end them, but serve no order.
+func LetGo(home *schema.Home, now time.Time) {
+	for i := range home.Devices {
+		var reasons []schema.HeldFor
+		for _, r := range home.Devices[i].HeldFor {
+			if r.Reason != schema.ForPickup && (home.Unenrolled || home.Medical || optedOutAt(home, r.From, now)) {
+				r = schema.HeldFor{Reason: schema.ForWithdrawal, From: r.From, Until: r.Until}
+			}
+			if last := len(reasons) - 1; last >= 0 && r.Reason == schema.ForWithdrawal && reasons[last].Reason == r.Reason && reasons[last].Event == r.Event && !r.From.After(reasons[last].Until) {
+				reasons[last].Until = slices.MaxFunc([]time.Time{reasons[last].Until, r.Until}, time.Time.Compare)
+			} else {
+				reasons = append(reasons, r)
+			}
+		}
+		home.Devices[i].HeldFor = reasons
+	}
+}
+
+// optedOutAt reports whether an opt-out that has begun lasts past some time.
+func optedOutAt(home *schema.Home, at, now time.Time) bool {
+	return slices.ContainsFunc(home.OptOuts, func(o schema.OptOut) bool {
+		return !o.From.After(now) && (o.Until.IsZero() || o.Until.After(at) && o.Until.After(now))
+	})
+}
+
 // describeReasons says what a device's acknowledged plan holds it for from now on, and on whose orders.
 func (t Teller) describeReasons(d schema.DeviceState, now time.Time) (sentences []string) {
 	var orders []string
@@ -57,7 +82,7 @@ func describeReason(r schema.HeldFor) string {
 	case r.Event != 0:
 		return "still has a plan for minutes that " + event + " has given up, which is being withdrawn"
 	}
-	return "still has a plan from which the home is now excluded, which is being withdrawn"
+	return "is being let go: it still has a plan from which the home is now excluded, which is being withdrawn"
 }
 
 // describeOrder says who gave the order behind a reason, and who ended it. It is empty if that is not known.

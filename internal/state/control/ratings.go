@@ -7,7 +7,9 @@ import (
 	"strings"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -185,9 +187,29 @@ func (s *State) AtStake(r *Rate, now protocol.Instant) (cuts []schema.CutAtStake
 			lowered[f.Name] = true
 		}
 	}
+	return s.cutsUnder(lowered, commitment.Span{Until: protection.Standing}, now)
+}
+
+// AtStakeUnder lists the cuts that may fall short under an order's limit. There are none unless that is under the limit of any order that it replaces.
+func (s *State) AtStakeUnder(order *protection.Order, replaces protection.ID, now protocol.Instant) []schema.CutAtStake {
+	if old, err := s.findProtection(replaces); err == nil && old.order.Limit != 0 && len(old.order.Later) == 0 && old.order.Limit <= order.Limit {
+		return nil
+	}
+	lowered := map[string]bool{}
+	for _, section := range s.Directory.sections() {
+		if order.Scope.Covers(&section.sample) {
+			lowered[section.sample.Feeder] = true
+		}
+	}
+	return s.cutsUnder(lowered, order.Span(), now)
+}
+
+// cutsUnder lists the booked cuts on some feeders that run or recover in some minutes.
+func (s *State) cutsUnder(lowered map[string]bool, span commitment.Span, now protocol.Instant) (cuts []schema.CutAtStake) {
 	for _, e := range s.ScopedEvents(now) {
 		under := len(e.Feeders) == 0 && len(lowered) > 0 || slices.ContainsFunc(e.Feeders, func(name string) bool { return lowered[name] })
-		if under && (e.Phase == schema.Scheduled || e.Phase == schema.Cutting) && len(cuts) < schema.MaxRowErrors {
+		cut := commitment.Span{From: protocol.InstantOf(e.Call.Start).Minute(), Until: protocol.InstantOf(e.End).Minute()}
+		if under && span.Overlaps(commitment.Span{From: cut.From, Until: commitment.FreeBy(cut)}) && (e.Phase == schema.Scheduled || e.Phase == schema.Cutting) && len(cuts) < schema.MaxRowErrors {
 			cuts = append(cuts, schema.CutAtStake{Event: e.ID, Name: e.Call.Name, Start: e.Call.Start, End: e.End, AdmittedKW: e.AdmittedKW})
 		}
 	}

@@ -223,7 +223,11 @@ func (m *Move) Answer(most commitment.Watts) Target {
 	case 100*gain <= WholePct*kept.At(at) && slices.Equal(kept, before) && (!m.atBest || t.Admitted == 0):
 		t.Reason = "The homes can give no more for the rest of the cut than is promised already."
 	default:
-		t.Decision, t.Reason = schema.ScaledDown, fmt.Sprintf("Only %s can be promised for the rest of the cut.", megawatts(least.KW()))
+		quoted := least.KW()
+		if quoted >= 1 { // all of a figure that is quoted must be there to be had
+			quoted = math.Floor(quoted)
+		}
+		t.Decision, t.Reason = schema.ScaledDown, fmt.Sprintf("Only %s can be promised for the rest of the cut.", megawatts(quoted))
 		return t
 	}
 	t.Decision, t.Admitted, t.Steps = schema.Refused, 0, nil

@@ -14,6 +14,7 @@ import { empty, explain, fieldsOf, outOfRange, unfinished } from './widgets.js';
  * @property {(() => Promise<unknown>) | false} act false if the change would be refused
  * @property {boolean} [held] act carries the figures that are shown, and the servers book those or change nothing. So it never grows old
  * @property {number} [lapsesAt] when, on the cluster's clock, it must be worked out again
+ * @property {() => void} [keepCurrent] redraws the times in it that move on with the clock
  * @property {string} [changed] how it differs from the one before, or '' if in nothing that needs asking again. Without it, the two must read the same
  */
 
@@ -58,9 +59,12 @@ export function confirmAction({ title, fields, grave, prepare }) {
   const asTyped = () => unfinished(form) || JSON.stringify(values());
   /** The request that is being worked out or is shown, and the fields that it is for. */
   let [latest, typed] = ['', ''];
+  /** @type {Proposal['keepCurrent']} */
+  let keepCurrent;
 
   function withdraw() {
     [latest, typed] = [crypto.randomUUID(), asTyped()];
+    keepCurrent = undefined;
     go.toggleAttribute('disabled', true);
     update(go, 'Confirm');
     update(outcome, empty('Working out the consequences…'));
@@ -87,6 +91,7 @@ export function confirmAction({ title, fields, grave, prepare }) {
       const [{ act }, shownAt] = [proposal, performance.now()];
       const fresh = () => performance.now() - shownAt < freshMs && now() < (proposal.lapsesAt ?? Infinity) && session.status?.freeze.version === freeze;
       update(outcome, proposal.consequences);
+      ({ keepCurrent } = proposal);
       update(asOf, `As of ${clockToSecond(now())}`);
       update(go, proposal.verb);
       go.onclick = () => act && (asTyped() !== typed ? consider() : proposal.held || fresh() ? carryOut(act) : reconsider());
@@ -140,6 +145,7 @@ export function confirmAction({ title, fields, grave, prepare }) {
 
   /** Times must be shown as they are read. And nobody can click a change that is barred, to learn that it no longer is. */
   function review() {
+    if (!form.inert) keepCurrent?.();
     const present = { zone: zone(), freeze: session.status?.freeze.version, at: performance.now() };
     const barred = go.hasAttribute('disabled') && asOf.hasChildNodes();
     // A refusal that was the freeze's doing does not outlast it.

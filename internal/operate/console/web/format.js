@@ -76,6 +76,8 @@ const momentWithYear = timeFormat({ year: 'numeric', day: 'numeric', month: 'sho
 const year = timeFormat({ year: 'numeric' });
 /** Names the year unless it is this one. @param {string | number | undefined} at */
 export const moment = at => (year(at) === year(now()) ? momentThisYear : momentWithYear)(at);
+/** Names the end's day too, if that is another. @param {string | number} from @param {string | number} until */
+export const between = (from, until) => `${moment(from)} to ${(day(from) === day(until) ? clock : moment)(until)}`;
 export const wholeDate = timeFormat({ year: 'numeric', day: 'numeric', month: 'short' });
 /** A moment's local day, as a date field has it. @param {number} at */
 export const dateOf = at => new Date(at + offsetAt(at)).toISOString().slice(0, 10);

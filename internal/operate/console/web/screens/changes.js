@@ -5,7 +5,7 @@ import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { clock, length, minuteMs, moment, number } from '../format.js';
 import { facts, field, select } from '../widgets.js';
-import { promiseText, unitOf } from './promises.js';
+import { promiseText, targetOf, unitOf } from './promises.js';
 import { eventName } from './shared.js';
 
 const lengthsOfChange = [15, 30, 60, 90, 120];
@@ -22,7 +22,7 @@ async function prepareChange({ id, revision }, change, last) {
   const [extending, uncut] = [(change.by_min ?? 0) > 0, !event.promises?.length];
   const { write } = unitOf(event);
   const addedKW = result.booked_kw + result.moving_kw;
-  const target = event.changes?.map(other => other.target).filter(moved => moved && moved.decision !== 'refused').at(-1);
+  const target = targetOf(event);
   const meanwhile = event.changes?.slice(revision - 1, former_revision - 1) ?? [];
   const verb = uncut || change.cancel ? 'Cancel the event' : `${extending ? 'Extend' : 'Shorten'} by ${length(Math.abs(Date.parse(event.end) - Date.parse(result.former_end ?? '')) / minuteMs)}`;
   // A cancel takes off all that is left, so a minute less of it is no news. A colleague's change is.
@@ -55,6 +55,7 @@ async function prepareChange({ id, revision }, change, last) {
 export function changeName(event, change) {
   const [{ call, changes, continued_as }, { cancel, by_min = 0, end, target }] = [event, change];
   if (target?.decision === 'refused') return `A target of ${unitOf(event).write(target.asked_kw)} was refused`;
+  if (target?.decision === 'scaled_down') return `Target moved to ${unitOf(event).write(target.admitted_kw)}, of the ${unitOf(event).write(target.asked_kw)} asked`;
   if (target) return `Target moved to ${unitOf(event).write(target.admitted_kw)}`;
   if (cancel) return continued_as ? `Replaced by event ${continued_as}` : 'Cancelled';
   if (by_min > 0) return `Extended by ${length(by_min)}`;

@@ -8,9 +8,9 @@ import { now } from '../session.js';
 import { ago, control, empty, heading, link, panel, table, tile } from '../widgets.js';
 import { cancel, changeName, confirmEvent, move } from './changes.js';
 import { meterCheckPanel } from './metercheck.js';
-import { amend } from './peaks.js';
+import { amend, unusualTerms } from './peaks.js';
 import { retarget } from './retarget.js';
-import { admittedBetween, promises, promiseText, unitOf } from './promises.js';
+import { admittedBetween, askedFor, promises, promiseText, targetOf, unitOf } from './promises.js';
 import { proofPanel } from './proof.js';
 import { settlementPanel } from './settlement.js';
 import { alarmPanel, cutTimes, eventBadges, eventName, incomplete, outstanding, scopeName, transformerTable } from './shared.js';
@@ -40,7 +40,8 @@ export async function event(_, id) {
         control('button.shorten', 'Shorten…', () => move(event, -1)),
         control('button.extend', 'Extend…', () => move(event, 1)),
         control('button.cancel.grave', 'Cancel event…', () => cancel(event))]),
-    h(event.decision === 'refused' || event.unconfirmed ? 'p.problem' : 'p.muted', {}, event.reason),
+    h(event.decision === 'refused' || event.unconfirmed ? 'p.problem' : 'p.muted', {}, (targetOf(event) ?? event).reason),
+    Object.entries(unusualTerms(event.call)).map(([name, term]) => h('p.muted.term', {}, `${name}: ${term}.`)),
     event.shortfall && h('p.problem.shortfall', {}, `${event.shortfall.reason} First seen ${moment(event.shortfall.since)}.`),
     status.late_recovery && h('p.problem', {}, status.late_recovery),
     Boolean(event.continued_as) && h('p.successor', {}, 'It goes on as ', h('a', { href: `#/events/${event.continued_as}` }, `event ${event.continued_as}`), '.'),
@@ -55,7 +56,7 @@ export async function event(_, id) {
     // What is wrong today would be taken for the doing of an event that is over.
     event.phase !== 'ended' && h('div.columns', {}, panel('Worst transformers now', link(`/transformers?event=${event.id}`, 'More'), transformerTable(worst)), alarmPanel(alarms)),
     h('div.columns', {}, feederPanel(event, reduction), historyPanel(status)),
-    isMeasured(event, reduction) && proofPanel(reduction),
+    isMeasured(event, reduction) && proofPanel(reduction, event.phase === 'ended'),
     isMeasured(event, reduction) && await Promise.all([settlementPanel(event), !open && meterCheckPanel(event)]),
   ];
 }
@@ -81,7 +82,7 @@ function powerTiles({ event, as_of, at_risk_kw, missing_shards }, reduction) {
   const [parts, { write }] = [event.promises ?? [], unitOf(event)];
   const admitted = cutting ? admittedBetween(event, at, at + 1) : admittedBetween(event, 0, Infinity);
   return [
-    event.shed ? tile('Asked', 'all', 'that can be cut') : tile(event.steps ? 'Asked, mean' : 'Asked', write(event.asked_kw), event.steps?.map(step => h('div', {}, `${write(step.asked_kw)} from ${clock(step.from)}`)) ?? perHome(event.call.ask_kw_per_home ?? 0)),
+    askTile(event),
     parts.length === 0
       ? tile('Admitted', '–', event.admitted_kw > 0 ? `no cut is left; it was ${write(event.admitted_kw)}` : 'there is no cut')
       : tile(cutting ? 'Admitted now' : parts.length > 1 ? 'Admitted, mean' : 'Admitted', write(admitted),
@@ -94,6 +95,14 @@ function powerTiles({ event, as_of, at_risk_kw, missing_shards }, reduction) {
       : tile('Delivered', '–', parts.length ? 'not measured yet' : 'there is no cut'),
     tile('At risk', !missing_shards ? power(at_risk_kw) : at_risk_kw ? `at least ${power(at_risk_kw)}` : 'unknown', 'above headroom', at_risk_kw > 0 ? 'critical' : ''),
   ].filter(Boolean);
+}
+
+/** @param {API.Event} event */
+function askTile(event) {
+  const [target, asked, { write }] = [targetOf(event), askedFor(event), unitOf(event)];
+  if (asked === 'all') return tile('Asked', asked, event.shed ? 'that can be cut' : 'that is available');
+  if (target) return tile('Asked', asked, `from ${clock(target.from)}; ${write(event.asked_kw)} at the call`);
+  return tile(event.steps ? 'Asked, mean' : 'Asked', asked, event.steps?.map(step => h('div', {}, `${write(step.asked_kw)} from ${clock(step.from)}`)) ?? perHome(event.call.ask_kw_per_home ?? 0));
 }
 
 /** @param {API.EventStatus} status */
@@ -168,5 +177,5 @@ function historyPanel({ event, homes, moving_kw, recovered_by }) {
     ...(event.changes ?? []).map(change => ({ at: change.at, by: change.by, what: changeName(event, change) })),
   ];
   return panel('Orders', [homes.planned > 0 && moving_kw > 0 && `${power(moving_kw)} still moving · `, recovered_by && `last plan ${Date.parse(recovered_by) <= now() ? 'ended' : 'ends'} ${moment(recovered_by)}`],
-    table(orders, { When: order => moment(order.at), Who: order => order.by, What: order => order.what }));
+    table(orders, { When: order => moment(order.at), Who: order => order.by, What: order => h('span.wraps', {}, order.what) }, '', true));
 }

@@ -37,6 +37,7 @@ export async function home(query, id) {
       Kind: device => words(device.kind),
       State: device => [
         device.silent ? badge('silent', 'warning') : device.withheld ? badge('withheld', '') : badge(...(device.last_report && modes[device.mode]) || ['unknown', '']),
+        device.set_aside && badge('set aside', 'critical'),
         device.outstanding && badge('a change is not in force', 'critical')],
       Heard: device => ago(device.last_report),
       '#Power': device => (device.last_report && !device.silent && !device.withheld ? kw(device.power_kw) : '–'),

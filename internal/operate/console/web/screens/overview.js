@@ -6,7 +6,7 @@ import { h } from '../dom.js';
 import { count, fleetLoad, mw, number, percent, power } from '../format.js';
 import { now, session } from '../session.js';
 import { control, field, heading, link, panel, table, tile } from '../widgets.js';
-import { admittedRange, promises, unitOf } from './promises.js';
+import { admittedRange, askedFor, promises, unitOf } from './promises.js';
 import { alarmPanel, cutTimes, eventBadges, eventName, outstanding, scopeName, transformerTable } from './shared.js';
 
 /** More would push the transformers and alarms out of sight by mid-winter. */
@@ -36,7 +36,7 @@ export async function overview(query) {
       Scope: event => h('span.prose', {}, event.shed ?? scopeName(event.call.scope)),
       Cut: cutTimes,
       '#Homes': event => number(event.homes),
-      '#Asked': event => (event.shed ? 'all' : unitOf(event).write(event.asked_kw)),
+      '#Asked': askedFor,
       '#Admitted': event => h('span.wraps', {}, admittedRange(event)),
       '#Expected now': event => (event.phase === 'scheduled' || event.phase === 'cutting' ? unitOf(event).write(event.expected_kw) : '–'),
       'Called by': event => h('span.wraps', {}, event.called_by),

@@ -38,6 +38,12 @@ export function remarks({ decision, reason, beside }) {
   ];
 }
 
+/** What a call changes from the usual, as facts. @param {{rebound_ceiling_pct?: number, no_holdout?: boolean}} call */
+export const unusualTerms = ({ rebound_ceiling_pct: pct, no_holdout }) => ({
+  ...(pct && pct !== 100 && { 'Feeder ceiling': `${pct}% of its no-event peak, in recovery${pct > 100 ? ', which allows a new peak' : ''}` }),
+  ...(no_holdout && { Holdout: 'none, so its report is only modelled' }),
+});
+
 /** @param {string} blank what an empty field means @param {Record<string, string>} given */
 export const askFields = (blank, given = {}) => [
   h('div.pair', {},
@@ -78,6 +84,7 @@ export function amend(shown) {
             'In its place': !refused && `${mw(firmKW)} for ${length(offer.duration_min)} from ${moment(preview?.start)}`,
             'Refused below': Boolean(offer.min_kw) && mw(offer.min_kw ?? 0),
             Steps: Boolean(offer.steps) && stepLines(offer.steps),
+            ...unusualTerms(event.call),
           }),
           offer.decision !== 'admitted' && h('p.problem.decision', {}, `This would be ${words(offer.decision)}. ${offer.reason}`),
           h('p.muted', {}, 'It goes on under a new number. If the change is refused, the event stands as it was.')],

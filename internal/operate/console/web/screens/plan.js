@@ -4,14 +4,16 @@ import * as api from '../api.js';
 import { columnChart, legend, timeChart } from '../chart.js';
 import { confirmAction } from '../dialog.js';
 import { byID, h, update } from '../dom.js';
-import { clock, clockToSecond, count, day, inOneUnit, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
+import { between, clock, clockToSecond, count, day, inOneUnit, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
 import { now } from '../session.js';
 import { ago, control, empty, explain, facts, field, heading, inZone, outOfRange, panel, queryOf, table, tile, transformerLink, unfinished } from '../widgets.js';
-import { firmOf, mostMW, parseShape, remarks, shapeHint, stepLines } from './peaks.js';
+import { firmOf, mostMW, parseShape, remarks, shapeHint, stepLines, unusualTerms } from './peaks.js';
 import { callSeries } from './series.js';
 import { firstOf, incomplete, namesIn, scopeName, spelt } from './shared.js';
 
 const noticeMin = 10;
+/** A blank start is booked as its dialog showed it, unless that now leaves less notice than this. */
+const leastNoticeMin = 2;
 /** For a little longer than this, the servers keep the plans of a preview for its call. */
 const quoteMs = 45_000;
 const usualLengths = [60, 120, 180, 240];
@@ -43,8 +45,8 @@ function readForm(query) {
 /** @typedef {ReturnType<typeof readForm>} Form */
 
 /** @param {Form} form @param {number} minutes @param {number} askKW zero for all that is available @param {AbortSignal} [unwanted] */
-async function previewOf(form, minutes, askKW, unwanted, estimate = false) {
-  const [terms, shape] = [form.terms(), form.shape()];
+async function previewOf(form, minutes, askKW, unwanted, estimate = false, terms = form.terms()) {
+  const shape = form.shape();
   if (form.namesTyped) terms.scope = await spelt(terms.scope);
   const preview = await api.preview({ ...terms, ...(shape ? { shape } : { durations_min: [minutes], ask_kw: askKW, ...(estimate && { estimate }) }) }, unwanted);
   const [offer] = preview.offers ?? [];
@@ -225,10 +227,10 @@ function limitPanel(offer) {
     Feeder: limit => limit.feeder,
     '#Offers': limit => kw(limit.offered_kw),
     Reason: limit => h('span.prose', {}, limit.detail),
-  }, 'Every transformer can give its share.')));
+  }, 'Every transformer can give its share.', true)));
 }
 
-/** Says why a confirmation of one preview does not cover a later one, or returns ''. A blank start may move on. @param {Preview} confirmed @param {Preview} later */
+/** Says why a confirmation of one preview does not cover a later one, or returns ''. @param {Preview} confirmed @param {Preview} later */
 function whatChanged(confirmed, later) {
   const others = (/** @type {Preview} */ { offer }) => String(offer.beside?.map(other => other.id) ?? '');
   if (later.offer.decision === 'refused') return 'It would now be refused';
@@ -240,11 +242,15 @@ function whatChanged(confirmed, later) {
 function call(form, previewedKW) {
   /** @type {Preview | undefined} */
   let shown;
+  /** The start that the dialog gives. A blank one moves on once its quote has lapsed. */
+  let shownStart = '';
   confirmAction({
     title: 'Call this event',
     prepare: async (_, requestID, confirming) => {
-      const preview = await previewOf(form, form.minutes, form.askKW);
-      const changed = shown && whatChanged(shown, preview);
+      const current = form.terms();
+      const kept = confirming && (current.start === shownStart || Date.parse(shownStart) - now() >= leastNoticeMin * minuteMs);
+      const preview = await previewOf(form, form.minutes, form.askKW, undefined, false, kept ? { ...current, start: shownStart } : current);
+      const changed = shown && (whatChanged(shown, preview) || (kept ? '' : `It would now begin at ${clock(preview.start)}, and not at ${clock(shownStart)}`));
       if (confirming && shown && !changed) preview.firmKW = shown.firmKW;
       shown = preview;
       const { offer: chosen, firmKW, homes, start, terms, missing_shards } = preview;
@@ -252,19 +258,29 @@ function call(form, previewedKW) {
       const ask = chosen.steps ? { shape: form.shape() } : form.askKW ? { ask_kw: form.askKW } : { all_available: true };
       /** @type {API.Call} */
       const request = { ...terms, ...ask, request_id: requestID, name: form.name, duration_min: chosen.duration_min, shown_kw: firmKW };
+      const [lapsesAt, cut, lastEnd] = [Date.parse(preview.as_of) + quoteMs, h('span'), h('span')];
+      const keepCurrent = () => {
+        shownStart = now() < lapsesAt ? terms.start : form.terms().start;
+        const later = Date.parse(shownStart) - Date.parse(terms.start);
+        update(cut, between(Date.parse(start) + later, Date.parse(start) + later + chosen.duration_min * minuteMs));
+        update(lastEnd, moment(chosen.recovered_by && Date.parse(chosen.recovered_by) + later));
+      };
+      keepCurrent();
       return {
         changed,
-        lapsesAt: Date.parse(preview.as_of) + quoteMs,
+        lapsesAt,
+        keepCurrent,
         consequences: [
           facts({
             Name: form.name !== '' && form.name,
             Scope: `${scopeName(terms.scope)}, ${count(homes, 'home')}`,
-            Cut: `${moment(start)} to ${clock(Date.parse(start) + chosen.duration_min * minuteMs)}`,
+            Cut: cut,
             Asked: chosen.steps ? stepLines(chosen.steps) : form.askKW ? mw(form.askKW) : 'all that is available',
             'Refused below': terms.min_kw > 0 && mw(terms.min_kw),
             Promised: !refused && mw(firmKW),
             'Homes given a plan': !refused && plannedHomes(chosen),
-            'Last plan ends': !refused && moment(chosen.recovered_by),
+            'Last plan ends': !refused && lastEnd,
+            ...unusualTerms(terms),
           }),
           Boolean(missing_shards) && incomplete(missing_shards),
           !refused && firmKW !== previewedKW && h('p.moved', {}, `The preview said ${mw(previewedKW)}. This is from the latest readings and events.`),

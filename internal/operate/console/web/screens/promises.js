@@ -8,6 +8,15 @@ export function unitOf({ shed, asked_kw, promises }) {
   return shed || small ? { name: 'kW', kw: 1, write: kw } : { name: 'MW', kw: 1000, write: alwaysMW };
 }
 
+/** The target that stands, if the call's ask has been moved. @param {API.Event} event */
+export const targetOf = event => event.changes?.map(change => change.target).filter(target => target && target.decision !== 'refused').at(-1);
+
+/** The ask that stands. One for all that there is has no figure unless it was given something. @param {API.Event} event */
+export function askedFor(event) {
+  const { asked_kw } = targetOf(event) ?? event;
+  return event.shed || (event.call.all_available && asked_kw === 0) ? 'all' : unitOf(event).write(asked_kw);
+}
+
 /** The kW admitted, where that is known, as a chart's steps. @param {API.Event} event */
 export const promises = event => (event.promises ?? []).filter(promise => !promise.pending)
   .map(({ from, until, admitted_kw }) => ({ from: Date.parse(from), until: Date.parse(until), value: admitted_kw }));

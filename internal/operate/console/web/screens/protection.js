@@ -6,8 +6,9 @@ import { h } from '../dom.js';
 import { clock, count, kw, length, minuteMs, moment, number, parseLocal, words } from '../format.js';
 import { now, refresh } from '../session.js';
 import { answerTo, badge, control, exportButtons, facts, field, following, heading, inZone, later, link, panel, search, table, tile, transformerLink } from '../widgets.js';
+import { notYet } from './peaks.js';
 import { hasResult, ranLately, resultInBrief } from './protectionresult.js';
-import { limitsPanel } from './ratings.js';
+import { atStake, limitsPanel } from './ratings.js';
 import { daysForm, firstOf, incomplete, namesIn, periodOf, scopeName, spelt } from './shared.js';
 
 const most = 100;
@@ -126,7 +127,7 @@ const orderTable = orders => table(orders, {
   '': order => h('span.actions', {},
     hasResult(order, now()) && link(`/protection/orders/${order.id}`, 'Result'),
     order.state === 'ended' ? order.ended_by && `ended by ${order.ended_by}`
-      : [Boolean(order.limit_kw) && control('button.small', 'Change limit…', () => changeLimit(order)), control('button.small', 'End…', () => end(order))]),
+      : [control('button.small', order.limit_kw ? 'Change limit…' : 'Set a limit…', () => changeLimit(order)), control('button.small', 'End…', () => end(order))]),
 }, 'No transformer is protected.');
 
 /** @param {API.Overload[]} list @param {string} ifNone */
@@ -174,6 +175,7 @@ function protect(scope) {
           }),
           incomplete(overloads.missing_shards),
           stricter(overloads),
+          atStake(overloads.at_stake, 'this limit'),
           freeze.frozen && h('p.problem', {}, 'New plans are frozen, so this order protects nothing until they are unfrozen.'),
           h('p.muted', {}, 'Overrides, comfort floors, opt-outs and medical exclusions come first. Events can still be called.'),
         ],
@@ -197,8 +199,9 @@ const stricter = overloads => overloads.stricter?.map(({ id, present_limit_kw })
 function changeLimit(old) {
   confirmAction({
     title: `Change the limit of order ${old.id}`,
-    fields: field('Limit in kW on the whole load', h('input', { name: 'limit', type: 'number', min: 1, max: 1000000, step: 'any', required: true, value: old.present_limit_kw })),
+    fields: field('Limit in kW on the whole load', h('input', { name: 'limit', type: 'number', min: 1, max: 1000000, step: 'any', required: true, value: old.present_limit_kw || '' })),
     prepare: async (values, requestID) => {
+      if (!values.limit) return notYet('Fill in the limit.', 'Confirm');
       const present = (await api.protections()).find(order => order.id === old.id);
       if (present?.state !== 'scheduled' && present?.state !== 'in_force') throw new Error(`order ${old.id} has ${present?.ended_by ? `been ended or changed by ${present.ended_by}` : 'ended'}`);
       // A start that has just passed means now.
@@ -213,6 +216,7 @@ function changeLimit(old) {
           facts({ Now: scopeName(old.scope) + limitOf(present), Until: old.end ? moment(old.end) : 'it is ended', ...wholeLoad(overloads) }),
           incomplete(overloads.missing_shards),
           stricter(overloads),
+          atStake(overloads.at_stake, 'this limit'),
           h('p.muted', {}, `A new order takes its place, with no gap${present.next_step ? ', and with none of its later steps' : ''}.`),
         ],
         changed: '', // its figures are forecasts, and promise nothing

@@ -26,7 +26,7 @@ export async function quality(query) {
   const [fleet, view, past] = await Promise.all([api.fleet(), api.quality({ kind, scope, limit: most }), api.pastOverrides()]);
   const feeders = (fleet.feeders ?? []).map(({ name }) => /** @type {[string, string]} */ ([name, name]));
   return [
-    heading('Data quality', 'A suspect source is used only where that errs the safe way. One set aside teaches nothing. Each returns by itself when it behaves.'),
+    heading('Data quality', 'A suspect source is used only where that errs the safe way. One set aside teaches nothing.'),
     incomplete(view.shards_missing),
     h('div.tiles', {}, (view.kinds ?? []).map(kindTile)),
     search('form.panel.row', '/quality',
@@ -40,7 +40,7 @@ export async function quality(query) {
       State: s => badge(words(s.state), s.state === 'set_aside' ? 'critical' : 'warning'),
       Since: s => moment(s.since),
       '#Cost': s => power(s.cost_kw),
-      Why: s => h('span.prose', {}, s.message),
+      Why: s => h('span.prose', {}, `${s.message} ${s.next_step ?? ''}`),
     }, 'No source is doubted.')),
     pastOverridesPanel(past),
   ];

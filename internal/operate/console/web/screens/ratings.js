@@ -3,7 +3,7 @@
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { clock, kw, moment, mw, number } from '../format.js';
+import { between, kw, moment, mw, number } from '../format.js';
 import { badge, control, field, heading, link, panel, table } from '../widgets.js';
 import { firstOf, typedName } from './shared.js';
 
@@ -44,14 +44,17 @@ function rate(kind, { name, substation, limit_kw }) {
         consequences: [
           h('p', {}, words),
           (needs_confirming ?? []).map(doubt => h('p.problem', {}, `Note that ${doubt.message}.`)),
-          (at_stake ?? []).map(cut => h('p.problem.at-stake', {}, link(`/events/${cut.event}`, cut.name || `Event ${cut.event}`),
-            ` has ${mw(cut.admitted_kw)} admitted from ${moment(cut.start)} to ${clock(cut.end)}, and may fall short under a lower rating.`))],
+          atStake(at_stake, 'a lower rating')],
         verb: 'Set rating',
         act: () => api.rate(change, { requestID, version }),
       };
     },
   });
 }
+
+/** @param {API.CutAtStake[] | null | undefined} cuts @param {string} under */
+export const atStake = (cuts, under) => (cuts ?? []).map(cut => h('p.problem.at-stake', {}, link(`/events/${cut.event}`, cut.name || `Event ${cut.event}`),
+  ` has ${mw(cut.admitted_kw)} admitted from ${between(cut.start, cut.end)}, and may fall short under ${under}.`));
 
 /** @param {API.Overloads} overloads */
 export function limitsPanel({ limits }) {

@@ -68,7 +68,7 @@ async function homesUse(name) {
   const limited = Boolean(programme.max_events || programme.max_hours);
   return panel('Homes’ hours in the whole season', [firstOf(list, homes), ...exportButtons(api.path`/programmes/${name}/homes?`, `hours-${name}`)],
     h(spent ? 'p.problem.use' : 'p.muted.use', {}, `${count(homes, 'home')} average ${number(mean_hours, 1)} hours of cuts, with those that are booked. `,
-      limited ? `${number(spent)} have reached a limit of the season, and ${number(near)} more have used four fifths of one.` : 'The season has no limit on them.'),
+      limited ? `${number(spent)} ${spent === 1 ? 'has' : 'have'} reached a limit of the season, and ${number(near)} more ${near === 1 ? 'has' : 'have'} used four fifths of one.` : 'The season has no limit on them.'),
     h('div.scroll.short', {}, table(list, {
       Home: each => homeLink(each.home),
       Feeder: each => each.feeder,

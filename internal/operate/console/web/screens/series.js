@@ -5,8 +5,8 @@ import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { count, dateOf, minuteMs, moment, mw, parseLocal, startOfDay, words } from '../format.js';
 import { now, session } from '../session.js';
-import { field, inZone, table } from '../widgets.js';
-import { askFields, askOf, firmOf, mostMW, notYet, remarks } from './peaks.js';
+import { facts, field, inZone, table } from '../widgets.js';
+import { askFields, askOf, firmOf, mostMW, notYet, remarks, unusualTerms } from './peaks.js';
 
 /** @typedef {{peak: API.Peak, offer: API.Offer}} Answered */
 
@@ -38,6 +38,7 @@ export function callSeries(scope, given) {
         held: true,
         consequences: [
           table(all, { Start: each => moment(each.peak.start), '#Firm': each => (isCalled(each) ? mw(figure(each)) : '–'), Answer: each => words(each.offer.decision) }, ''),
+          Object.keys(unusualTerms(peaks[0])).length > 0 && facts(unusualTerms(peaks[0])),
           all.filter(({ offer }) => remarks(offer).some(Boolean)).map(({ peak, offer }) => h('div', {}, h('b', {}, moment(peak.start)), remarks(offer)))],
         verb: called.length === 0 ? 'Call' : `Call ${called.length < all.length ? `${called.length} of ` : ''}${count(all.length, 'peak')}`,
         act: called.length > 0 && (() => book(called, requestID)),

@@ -49,7 +49,7 @@ export async function settlementPanel({ id }) {
       facts({
         Settled: `${kwh(total.settled_kwh)} in ${count(total.homes, 'row')}, ${total.provisional ? `${number(total.provisional)} of them provisional` : 'all final'}`,
         ...total.holdouts ? { 'Left out': `${kwh(total.holdout_kwh ?? 0)} of that, for ${count(total.holdouts, 'home')} that showed the baseline and earn what like homes did` } : {},
-        ...total.scaled_by ? { 'Scaled by': `${number(total.scaled_by, 3)}, to the holdout’s total` } : {},
+        ...total.scaled_by ? { 'Scaled by': `${number(total.scaled_by, 3)}, to the report’s total` } : {},
         'In no row': Math.abs(total.unsettled_kwh) < 0.05 ? kwh(0) : `${kwh(total.unsettled_kwh)}. ${inNoRow(total.unsettled_kwh, kwh)}`,
         'Delivered in all': kwh(total.cut_kwh),
       }),

@@ -2,9 +2,10 @@
 
 import * as api from '../api.js';
 import { h } from '../dom.js';
-import { clock, count, kw, minuteMs, moment, number, percent, startOfDay, words } from '../format.js';
+import { between, clock, count, kw, minuteMs, moment, number, percent, startOfDay, words } from '../format.js';
 import { refresh } from '../session.js';
 import { ago, badge, busyWith, control, empty, field, gauge, link, panel, search, table, transformerLink } from '../widgets.js';
+import { targetOf } from './promises.js';
 
 /** @typedef {import('../dom.js').Content} Content */
 
@@ -13,7 +14,7 @@ export const eventName = event => `Event ${event.id}${event.call.name ? ` · ${e
 
 /** When its cut is, or was to be if none is left. @param {API.Event} event */
 export function cutTimes({ call: { start, duration_min = 0 }, end, unconfirmed_end: until = end }) {
-  return Date.parse(until) > Date.parse(start) ? `${moment(start)} to ${clock(until)}` : `was to be ${moment(start)} to ${clock(Date.parse(start) + duration_min * minuteMs)}`;
+  return Date.parse(until) > Date.parse(start) ? between(start, until) : `was to be ${between(start, Date.parse(start) + duration_min * minuteMs)}`;
 }
 
 /** @param {string[] | null | undefined} scope */
@@ -26,7 +27,7 @@ export function eventBadges(event) {
   if (event.continued_as) return badge(`goes on as ${event.continued_as}`);
   return [
     badge(event.phase, event.phase === 'ended' ? '' : 'active'),
-    event.decision === 'scaled_down' && badge('scaled down', 'warning'),
+    (targetOf(event) ?? event).decision === 'scaled_down' && badge('scaled down', 'warning'),
     event.shortfall && badge('falls short', 'critical'),
     event.cancelled && badge('cancelled', 'warning'),
   ];
