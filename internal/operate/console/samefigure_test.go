@@ -105,12 +105,12 @@ func TestAPreviewItsDialogAndItsCallGiveOneFigure(t *testing.T) {
 			t.Errorf("event %d has been called", id)
 		}
 	})
-	b.step("an old dialog with a blank start is called, from ten minutes after that", func(t *testing.T, b browser) {
+	b.step("a dialog whose blank start has passed unseen asks again, and calls what it then shows", func(t *testing.T, b browser) {
 		b.visit("/plan?scope=east&mw=0.005")
 		b.click("button", "Call this event")
 		b.find("dialog button:enabled", "Call 5.0 kW", "(skipped += 70_000, found.click(), true)")
-		b.await("body:not(:has(dialog)) h1", "scheduled")
-		if e := newestEvent(t, town); e.AdmittedKW != 5 || e.Call.Start.Sub(e.CalledAt) < 10*time.Minute {
+		b.await("dialog .problem", "It would now begin at")
+		if e := b.confirmShownStart(town); e.AdmittedKW != 5 || !e.Call.Start.After(e.CalledAt) {
 			t.Errorf("the cluster has %+v", e)
 		}
 	})

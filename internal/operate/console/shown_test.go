@@ -75,20 +75,29 @@ func TestScreensSayWhatAChangeDoes(t *testing.T) {
 	})
 }
 
+const shownStart = `document.querySelector('dialog .consequences')?.textContent.match(/Cut\w+ \d+, (\d\d:\d\d)/)?.[1]`
+
+// confirmShownStart confirms a call, and demands that it begins when the dialog said.
+func (b browser) confirmShownStart(town apitest.Town) schema.Event {
+	b.t.Helper()
+	b.find("dialog .confirm:enabled", "", "(window.confirmed = "+shownStart+", found.click(), true)")
+	b.await("body:not(:has(dialog)) h1", "Event ")
+	event := newestEvent(b.t, town)
+	if booked, want := event.Call.Start.In(time.FixedZone("EST", -5*3600)).Format("15:04"), b.text("confirmed"); booked != want {
+		b.t.Errorf("it showed %s, and booked %s", want, booked)
+	}
+	return event
+}
+
 func TestABlankStartMovesOnInItsDialog(t *testing.T) {
 	t.Parallel()
 	town, b := atTheConsole(t)
-	const shown = `document.querySelector('dialog .consequences')?.textContent.match(/Cut\w+ \d+, (\d\d:\d\d)/)?.[1]`
 	b.visit("/plan?scope=east&mw=0.01&name=blank")
 	b.click("button", "Call this event")
 	b.await("dialog .confirm:enabled", "Call 0.010 MW")
-	b.script("window.first = " + shown)
-	b.find("dialog", "", shown+" > first")
-	b.find("dialog .confirm:enabled", "", "(window.confirmed = "+shown+", found.click(), true)")
-	b.await("h1", "blank")
-	if booked, want := newestEvent(t, town).Call.Start.In(time.FixedZone("EST", -5*3600)).Format("15:04"), b.text("confirmed"); booked != want {
-		t.Errorf("it showed %s, and booked %s", want, booked)
-	}
+	b.script("window.first = " + shownStart)
+	b.find("dialog", "", shownStart+" > first")
+	b.confirmShownStart(town)
 }
 
 func TestARaiseSaysThatItWillTakeTheHoldout(t *testing.T) {
