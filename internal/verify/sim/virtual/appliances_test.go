@@ -42,7 +42,6 @@ timeline:
 	}
 }
 
-// This is expected to fail: see journal/bugs/cars_add_overload_on_tight_streets.md.
 func TestManyCarsStillAddOverloadWithNoServers(t *testing.T) {
 	t.Parallel()
 	requireMeansAsRecorded(t, firstSeeds(parse(t, withAppliances+`
@@ -51,5 +50,5 @@ timeline:
 - {at: d1 14:50, do: call_event, event: E1, start: d1 15:00, duration_min: 30, ask_kw_per_home: 1}
 - {at: d1 14:50:20, do: call_event, event: E2, start: d1 23:00, duration_min: 60, ask_kw_per_home: 0.5}
 - {at: d1 14:50:35, do: kill_servers, which: all, restart_after_s: 86400}
-`), 3), overloaded.stillOver(1))
+`), 3), overloaded.stillOver("cars_add_overload_on_tight_streets", 1))
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
@@ -34,7 +35,6 @@ timeline:
 	requirePromises(t, result)
 }
 
-// Expected to fail: see journal/bugs/outage_in_recovery_keeps_homes_cold.md.
 func TestAShortOutageInATightRecoveryStillPutsItOff(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
@@ -56,9 +56,8 @@ timeline:
 	for seed := 1; seed <= seeds; seed++ {
 		delay += (recovery(seed, fmt.Sprintf("- {at: d1 20:10, do: grid_outage, scope: all, for_min: %d, links_return_after_s: 60}", outage)) - recovery(seed, "")) / seeds
 	}
-	if t.Logf("it is put off by %.0f minutes", delay); delay <= outage {
-		t.Error("that is no more than the outage: require that, and close the bug")
-	} else if delay > 2*known {
+	knownbug.Expect(t, "outage_in_recovery_keeps_homes_cold", delay > outage, "an outage of %d minutes puts it off by %.0f", outage, delay)
+	if delay > 2*known {
 		t.Errorf("that is far more than the %d that are known", known)
 	}
 }

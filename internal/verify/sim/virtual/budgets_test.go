@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/knownbug"
 
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/protocol"
@@ -53,9 +54,9 @@ timeline:
 `)
 		s.Seed = seed
 		result := requireAsRecorded(t, s, append(guardsBut("scope_limit"), scopePeakPct)...)
-		// Keeping the limit is expected to fail: see journal/bugs/limit_in_a_cut_makes_new_peak.md.
-		if *seeds == 0 && *result.ScopePeakPct <= 100 {
-			t.Error("the limit is kept: try twenty seeds, and close the bug if they pass scope_limit")
+		if *seeds == 0 {
+			knownbug.Expect(t, "limit_in_a_cut_makes_new_peak", *result.ScopePeakPct > 100,
+				"the peak is %.1f%% of the limit. If that is kept, try scope_limit on twenty seeds", *result.ScopePeakPct)
 		}
 	})
 }

@@ -14,19 +14,18 @@ func TestALargeFeederOfInvertersWithCoarseSensorsPassesItsGuards(t *testing.T) {
 			t.Parallel()
 			file := must[*scenario.Scenario](t)(scenario.Load("testdata/coarse-thermostats-"+name+".yaml", scenario.Options{Scale: 3, Seed: &seed}))
 			guards := everyGuard
-			if name == "evening" { // expected to fail: see journal/bugs/steered_cut_of_coarse_inverters_misreported.md
-				guards = append(guardsBut("reported", "booked_peak"), guard("reported").stillOver(1), bookedPeakStill)
+			if name == "evening" {
+				guards = append(guardsBut("reported", "booked_peak"), guard("reported").stillOver("steered_cut_of_coarse_inverters_misreported", 1), bookedPeakStill)
 			}
 			requireAsRecorded(t, file, guards...)
 		})
 	}
 }
 
-// Expected to fail: see journal/bugs/dropping_wind_leaves_cut_short.md.
 func TestAWindThatDropsBehindCoarseSensorsStillLeavesTheCutShort(t *testing.T) {
 	t.Parallel()
 	s := must[*scenario.Scenario](t)(scenario.Load("testdata/wind-drops.yaml", scenario.Options{}))
-	requireMeansAsRecorded(t, firstSeeds(s, 4), shortPct.stillOver(5))
+	requireMeansAsRecorded(t, firstSeeds(s, 4), shortPct.stillOver("dropping_wind_leaves_cut_short", 5))
 }
 
 // This fleet once fell 13% short, whatever its luck.

@@ -14,8 +14,8 @@ func TestTheReportInDeepColdIsTrueOnSeedsThatOnceWereOff(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			errorKW := reportErrorKW
-			if seed == 2 { // expected to fail: see journal/bugs/three_reports_are_further_out.md
-				errorKW = errorKW.stillOver(0.07)
+			if seed == 2 {
+				errorKW = errorKW.stillOver("three_reports_are_further_out", 0.07)
 			}
 			requireAsRecorded(t, load(t, "real-homes-cold", scenario.Options{Scale: 0.4, Seed: &seed, Until: "d1 20:12"}), errorKW)
 		})

@@ -3,6 +3,8 @@ package virtual
 import (
 	"os"
 	"testing"
+
+	"northmere.example/rebound/internal/verify/knownbug"
 )
 
 // Furnaces give next to nothing, so this cut is the batteries'. With no event they are spent before it begins.
@@ -52,7 +54,6 @@ func TestACutIsNotMadeShallowForADebtThatThisWouldNotLower(t *testing.T) {
 	}
 }
 
-// Expected to fail: see journal/bugs/new_relays_overstate_their_cut.md.
 func TestRelaysThatOverstateByATenthStillGiveLessThanIsReported(t *testing.T) {
 	t.Parallel()
 	_, result := simulate(t, parse(t, `
@@ -71,12 +72,10 @@ devices: {power_error_pct: {uniform: [-8, 15]}}
 timeline:
 - {at: d1 16:50, do: call_event, event: E1, scope: all, start: d1 17:00, duration_min: 60, ask_kw_per_home: 1}
 `), ledger)
-	if e := result.Events[0]; *e.Reported < 1.05**e.Mean {
-		t.Errorf("%.2f kW a home were given and %.2f reported: close the bug", *e.Mean, *e.Reported)
-	} else if *e.Reported > 1.12**e.Mean {
-		t.Errorf("%.2f kW a home were given and %.2f reported, which is worse than is known", *e.Mean, *e.Reported)
-	} else {
-		t.Logf("%.2f kW a home were given and %.2f reported", *e.Mean, *e.Reported)
+	e := result.Events[0]
+	knownbug.Expect(t, "new_relays_overstate_their_cut", *e.Reported >= 1.05**e.Mean, "%.2f kW a home were given and %.2f reported", *e.Mean, *e.Reported)
+	if *e.Reported > 1.12**e.Mean {
+		t.Error("that is worse than is known")
 	}
 }
 

@@ -28,9 +28,9 @@ func guardsBut(except ...string) (figures []figure) {
 	return figures
 }
 
-// bookedPeakStill is for a run that is expected to trip the check after bookings: see journal/bugs/waves_book_a_peak.md.
+// bookedPeakStill is for a run that is expected to trip the check after bookings.
 // A deal that does not trip it counts as zero, so the bug is mended once none does.
-var bookedPeakStill = guard("booked_peak").stillOver(0)
+var bookedPeakStill = guard("booked_peak").stillOver("waves_book_a_peak", 0)
 
 // These figures are measured on fleets of any size.
 var (

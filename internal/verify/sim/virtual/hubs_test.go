@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
@@ -79,15 +80,12 @@ func TestDeepColdBehindHubsAddsNoOverload(t *testing.T) {
 	requireAsRecorded(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), scenarioFolder, options)), guard("added_overload"))
 }
 
-// This is expected to fail: see journal/bugs/hubs_give_under_half_a_kw.md.
 func TestRealHomesBehindHubsStillGiveUnderHalfAKW(t *testing.T) {
 	t.Parallel()
 	text, options := scenarioText(t, "real-homes-cold")+behindHubs, scenario.Options{Scale: 0.02, Seed: new(int64(41))}
 	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), scenarioFolder, options)), ledger)
 	got := result.Events[0].Admitted
-	if t.Log(got); got >= 0.5 {
-		t.Error("it now passes: close the bug, and take it out of docs/known-issues.md")
-	}
+	knownbug.Expect(t, "hubs_give_under_half_a_kw", got < 0.5, "%g kW a home are admitted", got)
 }
 
 // With a turn in the first period it is 58%: see journal/strips-behind-a-dead-hub.md.
@@ -96,14 +94,13 @@ func TestHeatAtAHubsSetpointStandsForTheFirstTurn(t *testing.T) {
 	text := strings.Replace(scenarioText(t, "pickup"), "for_min: 180", "for_min: 60", 1) + behindHubs
 	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), "", scenario.Options{Scale: 0.15, Seed: new(int64(11))})), ledger)
 	requirePromises(t, result)
-	if got := *result.ExcessPickupPct; got > 53 {
-		t.Errorf("the excess pickup is %.1f%% of the twin's, want at most 53", got)
-	} else if got < 35 {
-		t.Errorf("it is only %.1f%%, so close journal/bugs/strips_behind_hubs_pick_up_together.md", got)
+	got := *result.ExcessPickupPct
+	knownbug.Expect(t, "strips_behind_hubs_pick_up_together", got >= 35, "the excess pickup is %.1f%% of the twin's", got)
+	if got > 53 {
+		t.Error("want at most 53")
 	}
 }
 
-// Expected to fail: see journal/bugs/lockout_behind_hub_passes_its_turn.md.
 func TestAHeatPumpThatLocksOutBehindAHubStillPassesItsTurn(t *testing.T) {
 	t.Parallel()
 	const relays = smallStreet + behindHubs + `
@@ -116,9 +113,9 @@ home_types: {relay: {heat_pump_kw: 3, backup_strip_kw: 7.5, reports_nameplate: t
 	requirePromises(t, neverLocked)
 	_, result := simulate(t, parse(t, relays+"{uniform: [-11, -9]}}}"), ledger)
 	passed := result.Violations.StalePlanActions
-	if t.Logf("%d draws passed their caps: %q", passed, result.Findings); passed == 0 {
-		t.Error("none did: close the bug, and give relays behind hubs their lockouts in drawn nights")
-	} else if passed > result.Homes {
+	// Once this is mended, give relays behind hubs their lockouts in drawn nights.
+	knownbug.Expect(t, "lockout_behind_hub_passes_its_turn", passed != 0, "%d draws passed their caps: %q", passed, result.Findings)
+	if passed > result.Homes {
 		t.Error("each home is known to do that once at most")
 	}
 }

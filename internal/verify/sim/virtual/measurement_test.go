@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
@@ -23,8 +24,8 @@ func TestTheReportIsTrueOfHouses(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			errorKW := reportErrorKW
-			if c.house == heavyWalls { // expected to fail: see journal/bugs/three_reports_are_further_out.md
-				errorKW = errorKW.stillOver(0.06)
+			if c.house == heavyWalls {
+				errorKW = errorKW.stillOver("three_reports_are_further_out", 0.06)
 			}
 			requireAsRecorded(t, parse(t, fmt.Sprintf(`
 run: {start: %s, end: d1 18:20}
@@ -54,16 +55,15 @@ func TestTheReportOfARoughNightWithTanksAndCarsIsTrue(t *testing.T) {
 	requireAsRecorded(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), "", options)), guard("reported"))
 }
 
-// Expected to fail: see journal/bugs/small_events_miss_in_one_quarter_hour.md.
 func TestTheReportOfAThinMorningIsStillOff(t *testing.T) {
 	t.Parallel()
-	requireMeansAsRecorded(t, firstSeeds(load(t, "thin-morning", scenario.Options{Until: "d2 09:40"}), 2), reportErrorKW.stillOver(0.04))
+	requireMeansAsRecorded(t, firstSeeds(load(t, "thin-morning", scenario.Options{Until: "d2 09:40"}), 2), reportErrorKW.stillOver("small_events_miss_in_one_quarter_hour", 0.04))
 }
 
-// Expected to fail: see journal/bugs/strips_report_is_slightly_high.md. For most seeds to be within 0.07, their mean must be well under it.
+// For most seeds to be within 0.07, their mean must be well under it.
 func TestTheReportOfStripsIsStillOff(t *testing.T) {
 	t.Parallel()
-	requireMeansAsRecorded(t, firstSeeds(load(t, "all-strips", scenario.Options{Until: "d1 20:12"}), 4), reportErrorKW.stillOver(0.04))
+	requireMeansAsRecorded(t, firstSeeds(load(t, "all-strips", scenario.Options{Until: "d1 20:12"}), 4), reportErrorKW.stillOver("strips_report_is_slightly_high", 0.04))
 }
 
 // inverterStreet is a feeder of heat pumps that modulate. It takes what is added to their type, and then the rest of the night.
@@ -115,21 +115,21 @@ timeline:
 	}
 }
 
-// Expected to fail: see journal/bugs/baseline_sinks_late_in_recovery.md.
 func TestACutAfterElevenHoursUnderPlansIsStillReportedLow(t *testing.T) {
-	if over := lastCutOfInverters(t, "", `
+	over := lastCutOfInverters(t, "", `
 run: {start: d1 15:20, end: d2 05:10}
 weather: {outdoor_c_by_zone: {default: [{at: d1 15:00, c: -6}, {at: d2 07:00, c: -12}]}}
 devices: {temperature_step_c: 0.1}
 home_model: {heat_capacity_kwh_per_c: {uniform: [0.9, 2.5]}, mass: {kwh_per_c: {uniform: [3, 12]}, coupling_kw_per_c: {uniform: [1.4, 3.7]}}}
 timeline:
 - {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
-- {at: d1 16:52, do: call_event, event: E2, start: d2 04:00, duration_min: 60, ask_kw_per_home: 0.8}`); over > -0.04 || over < -0.18 {
+- {at: d1 16:52, do: call_event, event: E2, start: d2 04:00, duration_min: 60, ask_kw_per_home: 0.8}`)
+	knownbug.Expect(t, "baseline_sinks_late_in_recovery", over <= -0.04, "the report is %+.3f out", over)
+	if over < -0.18 {
 		t.Error("it is known to be about 0.1 low")
 	}
 }
 
-// Expected to fail: see journal/bugs/batteries_in_sunshine_misreported.md.
 func TestBatteriesThatChargeFromTheSunAreStillUnderreportedAfterADullWeek(t *testing.T) {
 	t.Parallel()
 	_, result := simulate(t, parse(t, `
@@ -142,7 +142,9 @@ weather: {sun_by_hour: {0: 0, 7.5: 0, 9.5: 0.2, 12: 0.4, 14.5: 0.3, 17: 0, 24: 0
 grid: {limit_x_nameplate: 1.5, feeders: [{name: oak, home_mix: street, transformers: [{count: 10, kva: 100, homes_each: 20}]}]}
 timeline:
 - {at: d2 07:50, do: call_event, event: E1, start: d2 08:00, duration_min: 120, ask_kw_per_home: 1}`), ledger)
-	if e := result.Events[0]; *e.Mean-*e.Reported < 0.2 || *e.Mean-*e.Reported > 0.8 {
-		t.Errorf("%.2f kW a home are reported for a true %.2f, and it is known to be about 0.5 low", *e.Reported, *e.Mean)
+	e := result.Events[0]
+	knownbug.Expect(t, "batteries_in_sunshine_misreported", *e.Mean-*e.Reported >= 0.2, "%.2f kW a home are reported for a true %.2f", *e.Reported, *e.Mean)
+	if *e.Mean-*e.Reported > 0.8 {
+		t.Error("it is known to be about 0.5 low")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/knownbug"
 )
 
 // withNotice runs 300 homes whose evening cut is called in the morning. Extra is more of the scenario, and may add steps.
@@ -38,11 +39,10 @@ func TestACancelInLongPreheatingFreesHomesForTheRestOfTheDay(t *testing.T) {
 		return withNotice(t, "- {at: d1 "+at+", do: cancel_event, event: E1}").PlanHours
 	}
 	// The second keeps its homes an hour longer, and neither may keep them until two hours before the cut.
-	// That is expected to fail, at over 3.3 hours: see journal/bugs/cancel_before_start_holds_homes_longer.md.
-	if early, late := cancelled("12:00"), cancelled("13:00"); late < early+0.3 || late > early+1.2 || early > 3.6 {
+	early, late := cancelled("12:00"), cancelled("13:00")
+	knownbug.Expect(t, "cancel_before_start_holds_homes_longer", early > 3.3, "a cancel at noon leaves homes under a plan for %.1f hours", early)
+	if late < early+0.3 || late > early+1.2 || early > 3.6 {
 		t.Errorf("homes are under a plan for %.1f hours if it is cancelled at noon, and for %.1f an hour later", early, late)
-	} else if early <= 3.3 {
-		t.Error("homes are freed in time again: require that")
 	}
 }
 

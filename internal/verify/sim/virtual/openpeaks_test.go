@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
@@ -34,18 +35,20 @@ func TestACancelBetweenTwoCutsMakesNoNewPeak(t *testing.T) {
 	}
 }
 
-// See journal/bugs/offline_overrides_misreported.md.
 func TestOverridesMadeOfflineAreStillMisreported(t *testing.T) {
 	t.Parallel()
-	if mean, _ := overSeeds(t, "offline-overrides", 4, reportError); mean <= 0.1 || mean > 0.22 {
+	mean, _ := overSeeds(t, "offline-overrides", 4, reportError)
+	knownbug.Expect(t, "offline_overrides_misreported", mean > 0.1, "the worst quarter hour is %.3f kW a home out", mean)
+	if mean > 0.22 {
 		t.Error("the worst quarter hour is known to be about 0.16 kW a home out")
 	}
 }
 
-// See journal/bugs/preheated_whole_degree_homes_underreported.md.
 func TestPreheatedHomesThatReadWholeDegreesAreStillUnderreported(t *testing.T) {
 	t.Parallel()
-	if mean, _ := overSeeds(t, "preheated-whole-degrees", 4, reportError); mean <= 0.12 || mean > 0.33 {
+	mean, _ := overSeeds(t, "preheated-whole-degrees", 4, reportError)
+	knownbug.Expect(t, "preheated_whole_degree_homes_underreported", mean > 0.12, "the worst quarter hour is %.3f kW a home out", mean)
+	if mean > 0.33 {
 		t.Error("the worst quarter hour is known to be about 0.23 kW a home out")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -109,8 +110,7 @@ grid:
 	return *capacity.Cells[0].FirmKW, *capacity.Cells[1].FirmKW
 }
 
-// In all, hours must get about as much as two hours do. That some get less is expected
-// to fail: see journal/bugs/cold_morning_hour_gets_less.md.
+// In all, hours must get about as much as two hours do.
 func TestOnAColdMorningOneHourStillGetsLessThanTwo(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
@@ -132,7 +132,5 @@ func TestOnAColdMorningOneHourStillGetsLessThanTwo(t *testing.T) {
 			t.Error("that is worse than is known")
 		}
 	}
-	if t.Logf("%d offers of %d get a fifth less", muchLess, 2*seeds); muchLess == 0 {
-		t.Error("the fault is mended: require that, and close the bug")
-	}
+	knownbug.Expect(t, "cold_morning_hour_gets_less", muchLess != 0, "%d offers of %d get a fifth less", muchLess, 2*seeds)
 }

@@ -19,7 +19,7 @@ home_model:
 timeline:
 - {at: d1 17:50, do: call_event, event: E1, start: d1 18:00, duration_min: 120, ask_kw_per_home: 0.7}
 - {at: d1 17:50:15, do: cut_links, scope: all, pct_of_devices: 100, for_min: 900}
-`), append(guardsBut("reported", "added_overload"), guard("added_overload").stillOver(0.5))...) // see journal/bugs/links_lost_between_waves.md
+`), append(guardsBut("reported", "added_overload"), guard("added_overload").stillOver("links_lost_between_waves", 0.5))...)
 	if e := result.Events[0]; e.Admitted < 0.69 || e.RecoveryMinutes == nil {
 		t.Errorf("admitted %.3f kW a home of 0.7, and delivered %.3f: %q", e.Admitted, *e.Firm, result.Findings)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
@@ -103,15 +104,13 @@ timeline:
 			t.Errorf("from minute %d homes drew %.2f kW less than with no event, flicker or not, of %.2f promised", from, cut, promised)
 		}
 	}
-	// Delivery against the flickered twins alone is expected to fail: see journal/bugs/flicker_before_cut_lowers_delivery.md.
+	// Delivery against the flickered twins alone is expected to fail.
 	var cut float64
 	for m := 120; m < 150; m++ {
 		cut += (flickered.Charts.Twin[m] - flickered.Charts.Load[m]) / 30
 	}
 	promised := flickered.Events[0].Admitted
-	if t.Logf("the first half hour delivered %.2f kW of %.2f", cut, promised); cut >= promised {
-		t.Error("the promise was delivered: require that, and try to close the bug")
-	}
+	knownbug.Expect(t, "flicker_before_cut_lowers_delivery", cut < promised, "the first half hour delivered %.2f kW of %.2f", cut, promised)
 }
 
 func TestProtectionAddsNoOverloadWithNoMeters(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/internal/verify/sim/world"
@@ -125,16 +126,27 @@ type figure struct {
 	limit, luck float64
 	// usual is zero, unless the figure is that of an open bug. It then keeps the usual limit, and the bug is mended once the figure is within limit.
 	usual float64
+	bug   string
 	of    func(*judge.Result) float64
 }
 
 // stillOver returns the figure of an open bug, whose mean is expected to stay over what is wanted.
-func (f figure) stillOver(wanted float64) figure {
-	f.limit, f.usual = wanted, f.limit
+// Give bug as a literal, as for [knownbug.Expect].
+func (f figure) stillOver(bug string, wanted float64) figure {
+	f.bug, f.limit, f.usual = bug, wanted, f.limit
 	return f
 }
 
 func (f figure) open() bool { return f.usual != 0 }
+
+func (f figure) mended(mean float64) bool { return f.open() && mean <= f.limit }
+
+// expectBug requires the bug of a figure to show, if it has one.
+func (f figure) expectBug(t *testing.T, mean float64) {
+	if t.Helper(); f.open() {
+		knownbug.Expect(t, f.bug, !f.mended(mean), "%s is %g. If that is within %g, try twenty seeds", f.name, mean, f.limit)
+	}
+}
 
 func (f figure) mean(results []*judge.Result) (mean float64) {
 	for _, r := range results {
@@ -143,15 +155,12 @@ func (f figure) mean(results []*judge.Result) (mean float64) {
 	return math.Round(1000*mean) / 1000
 }
 
-// fault says what is wrong with a mean over some seeds, if anything is.
+// fault says how a mean over some seeds is too high, if it is.
 func (f figure) fault(mean, recorded float64, seeds int) string {
 	// Like any count, a figure that is many times its limit varies by the root of that.
 	luck := f.luck * math.Sqrt(max(recorded/cmp.Or(f.usual, f.limit), 1)/float64(seeds))
-	switch most := max(f.limit, recorded+luckAllowed*luck); {
-	case mean > most:
+	if most := max(f.limit, recorded+luckAllowed*luck); mean > most {
 		return fmt.Sprintf("%s is %g. Its record is %g, and it may be %.3f", f.name, mean, recorded, most)
-	case f.open() && mean <= f.limit:
-		return fmt.Sprintf("%s is %g, which is within %g: try twenty seeds, and close the bug if they pass", f.name, mean, f.limit)
 	}
 	return ""
 }
@@ -179,13 +188,14 @@ func requireMeansAsRecorded(t *testing.T, runs []*scenario.Scenario, figures ...
 		if mean := f.mean(results); mean != 0 || recorded[f.name] != 0 {
 			t.Logf("%s is %g, and its record %g", f.name, mean, recorded[f.name])
 		}
-		if f.fault(f.mean(results), recorded[f.name], len(runs)) != "" {
+		if mean := f.mean(results); f.fault(mean, recorded[f.name], len(runs)) != "" || f.mended(mean) {
 			doubted = append(doubted, f)
 		}
 	}
 	if len(doubted) > 0 {
 		all := slices.Concat(results, playDeals(t, runs, testedDeals[1:]...))
 		for _, f := range doubted {
+			f.expectBug(t, f.mean(all))
 			if fault := f.fault(f.mean(all), recorded[f.name], len(runs)); fault != "" {
 				t.Errorf("over four deals, %s\n%s", fault, strings.Join(results[0].Findings, "\n"))
 			} else {
@@ -211,16 +221,14 @@ func makeRecord(t *testing.T, runs []*scenario.Scenario, figures []figure) []*ju
 		if mean := f.mean(results); mean != 0 {
 			means[f.name] = mean
 		}
-		if f.open() && f.mean(results) <= f.limit {
-			t.Error(f.fault(f.mean(results), f.limit, len(runs)))
-		}
+		f.expectBug(t, f.mean(results))
 	}
 	writeRecord(t, means)
 	return results[:len(runs)]
 }
 
 func TestAFigureMayPassItsLimitOnlyByTheLuckOfItsRecord(t *testing.T) {
-	peak := figure{limit: 103, luck: 1}
+	peak, open := figure{limit: 103, luck: 1}, figure{limit: 103, usual: 103, luck: 1}
 	for name, c := range map[string]struct {
 		figure         figure
 		mean, recorded float64
@@ -233,11 +241,11 @@ func TestAFigureMayPassItsLimitOnlyByTheLuckOfItsRecord(t *testing.T) {
 		"worse than luck":                  {peak, 105.1, 102, 1, false},
 		"worse than the luck of nine":      {peak, 103.1, 102, 9, false},
 		"the luck of four times its limit": {peak, 417.9, 412, 1, true},
-		"an open bug":                      {peak.stillOver(103), 104, 110, 1, true},
-		"one that has grown":               {peak.stillOver(103), 114, 110, 1, false},
-		"one that is mended":               {peak.stillOver(103), 103, 110, 1, false},
+		"an open bug":                      {open, 104, 110, 1, true},
+		"one that has grown":               {open, 114, 110, 1, false},
+		"one that is mended":               {open, 103, 110, 1, false},
 	} {
-		if fault := c.figure.fault(c.mean, c.recorded, c.seeds); (fault == "") != c.passes {
+		if fault := c.figure.fault(c.mean, c.recorded, c.seeds); (fault == "" && !c.figure.mended(c.mean)) != c.passes {
 			t.Errorf("%s: got %q", name, fault)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
@@ -94,7 +95,6 @@ func TestNoFullBatteryPutsOffTheEndOfAShortenedEvent(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/last_plan_end_wanders.md.
 func TestTheLastThermostatIsKnownToLeaveACycleFromTheTimeShown(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
@@ -102,10 +102,9 @@ func TestTheLastThermostatIsKnownToLeaveACycleFromTheTimeShown(t *testing.T) {
 	for seed := 101; seed <= 110; seed++ {
 		worst = max(worst, lastPlanSlip(t, seed, 9))
 	}
-	if t.Log(worst); worst <= 15*time.Minute {
-		t.Error("it now passes: close the bug, and take it out of docs/known-issues.md")
-	} else if worst > 2*time.Hour {
-		t.Errorf("the last plan ends %v from the time shown, which is worse than is known", worst)
+	knownbug.Expect(t, "last_plan_end_wanders", worst > 15*time.Minute, "the last plan ends %v from the time shown", worst)
+	if worst > 2*time.Hour {
+		t.Error("that is worse than is known")
 	}
 }
 

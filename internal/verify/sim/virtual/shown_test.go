@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
@@ -294,7 +295,6 @@ func TestAPeakThatIsMovedOrCalledAgainGetsWhatAFreshSeriesWould(t *testing.T) {
 	})
 }
 
-// This is expected to fail: see journal/bugs/peak_called_again_can_get_less.md.
 func TestSomePeaksThatAreCalledAgainStillGetLess(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
@@ -302,12 +302,10 @@ func TestSomePeaksThatAreCalledAgainStillGetLess(t *testing.T) {
 	for _, seed := range []int64{1008, 1020, 1021} {
 		atDesk(t, drawnFleet(t, seed), func(d *desk) { d.moveAndCallAgain(r) })
 	}
-	if r.held["again"] == r.tried["again"] {
-		t.Error("these now pass: find other seeds, or else close the bug")
-	}
+	knownbug.Expect(t, "peak_called_again_can_get_less", r.held["again"] != r.tried["again"],
+		"%v of %v get as much. If all do, look for other seeds", r.held["again"], r.tried["again"])
 }
 
-// This is expected to fail: see journal/bugs/young_fleets_offer_dips.md.
 func TestAFleetsOfferStillDipsInItsFirstMinutes(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
@@ -318,9 +316,7 @@ func TestAFleetsOfferStillDipsInItsFirstMinutes(t *testing.T) {
 			kW = append(kW, d.preview(call).FirmKW)
 			d.wait(2 * time.Minute)
 		}
-		if t.Logf("it is offered %.0f kW", kW); slices.Min(kW) > 0.8*slices.Max(kW) {
-			t.Error("it holds steady: find another seed, or else close the bug")
-		}
+		knownbug.Expect(t, "young_fleets_offer_dips", slices.Min(kW) <= 0.8*slices.Max(kW), "it is offered %.0f kW. If that is steady, look for another seed", kW)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/nights"
 	"northmere.example/rebound/internal/verify/sim/scenario"
@@ -119,14 +120,13 @@ timeline:
 	}
 }
 
-// This is expected to fail: see journal/bugs/light_ask_of_baseboards_strays.md.
 func TestALightAskOfBaseboardsStillStrays(t *testing.T) {
 	result := playOnce(t, `
 extends: cold-week.yaml
 run: {start: d1 15:00, end: d1 19:01}
 timeline: [{at: d1 15:10, do: call_event, event: E1, start: d1 16:00, duration_min: 180, ask_kw_per_home: 0.4}]
 `, 1)
-	if e := result.Events[0]; *e.DeliveredPct >= 90 && *e.Overshoot <= 0.07 {
-		t.Error("it now passes: try five seeds at four times the size, and close the bug if they pass")
-	}
+	e := result.Events[0]
+	knownbug.Expect(t, "light_ask_of_baseboards_strays", *e.DeliveredPct < 90 || *e.Overshoot > 0.07,
+		"it delivers %.0f%%. If it no longer strays, try five seeds at four times the size", *e.DeliveredPct)
 }

@@ -56,8 +56,7 @@ func TestACutOnTheNextMorningEndsUnderTheEveningsPeak(t *testing.T) {
 	requireAsRecorded(t, parse(t, "seed: 516\nrun: {start: d1 16:45, end: d2 22:00}"+morningCut), rebound)
 }
 
-// Expected to fail: see journal/bugs/night_cut_reaches_the_evenings_load_early.md.
 func TestAMorningCutsRecoveryStillPassesThePeakSoFar(t *testing.T) {
 	t.Parallel()
-	requireAsRecorded(t, parse(t, "seed: 3\nrun: {start: d1 16:45, end: d2 18:00}"+morningCut), guard("feeder_rebound").stillOver(0.4))
+	requireAsRecorded(t, parse(t, "seed: 3\nrun: {start: d1 16:45, end: d2 18:00}"+morningCut), guard("feeder_rebound").stillOver("night_cut_reaches_the_evenings_load_early", 0.4))
 }

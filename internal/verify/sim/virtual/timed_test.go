@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/protocol"
@@ -185,9 +186,8 @@ func TestRealHomesOnTimedHoldsGiveNearlyHalfAKilowattInDeepColdToo(t *testing.T)
 			if e.Admitted < 0.4 || *e.Mean < 0.48 || *e.Firm < 0.9*e.Admitted {
 				t.Errorf("admitted %.2f, and gave %.2f kW a home, or %.2f on average", e.Admitted, *e.Firm, *e.Mean)
 			}
-			// This is expected to fail: see journal/bugs/timed_inverters_in_deep_cold_reported_low.md.
-			if t.Log(e.Admitted, *e.Mean, *e.Reported); strings.Contains(name, "cold") && *e.Reported >= *e.Mean {
-				t.Error("deep cold is no longer reported low: close the bug, and take it out of docs/known-issues.md")
+			if t.Log(e.Admitted, *e.Mean, *e.Reported); strings.Contains(name, "cold") {
+				knownbug.Expect(t, "timed_inverters_in_deep_cold_reported_low", *e.Reported < *e.Mean, "%.2f kW a home are reported for a true %.2f", *e.Reported, *e.Mean)
 			}
 		})
 	}
