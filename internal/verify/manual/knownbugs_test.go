@@ -2,13 +2,30 @@ package manual
 
 import (
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
 )
 
-func TestOnlyOpenBugsAreExpected(t *testing.T) {
-	open := openBugs(t)
+// unexpected are the open bugs that no test marks as expected, each with the reason.
+var unexpected = map[string]string{
+	"cancel_waits_for_the_time.md":     "its test requires the wait, since no safe fix is known",
+	"deep_cold_report_off_again.md":    "the one seed of its test that fails is marked for three_reports_are_further_out",
+	"full_size_failures_not_traced.md": "it has not been made to show",
+	"half_delivered_gives_less.md":     heldToRecord,
+	"late_recoveries.md":               heldToRecord,
+	"second_peak_misses_its_guards.md": heldToRecord,
+}
+
+const heldToRecord = "it shows in named scenarios, which are held to their records instead"
+
+// mark finds the bug in a call of knownbug's Expect, or of the simulator's stillOver, which hands it on as handedOn.
+const mark, handedOn = `(?:knownbug\.Expect\(\s*[\w.]+,|\.stillOver\()\s*([^,]+),`, "f.bug"
+
+// expectedBugs returns the file of each bug that is marked as expected, with a test file that marks it.
+func expectedBugs(t *testing.T) map[string]string {
+	expected := map[string]string{}
 	err := fs.WalkDir(repository, ".", func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
@@ -18,9 +35,9 @@ func TestOnlyOpenBugsAreExpected(t *testing.T) {
 				return fs.SkipDir
 			}
 		case strings.HasSuffix(path, "_test.go"):
-			for _, bug := range matches(`knownbug\.Expect\(\s*[\w.]+,\s*([^,]+),`, read(t, path)) {
-				if !slices.Contains(open, strings.Trim(bug, `"`)+".md") {
-					t.Errorf("%s expects %s, which names no open bug", path, bug)
+			for _, bug := range matches(mark, read(t, path)) {
+				if bug != handedOn {
+					expected[strings.Trim(bug, `"`)+".md"] = path
 				}
 			}
 		}
@@ -29,4 +46,20 @@ func TestOnlyOpenBugsAreExpected(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return expected
+}
+
+func TestOnlyOpenBugsAreExpected(t *testing.T) {
+	open := openBugs(t)
+	for bug, path := range expectedBugs(t) {
+		if !slices.Contains(open, bug) {
+			t.Errorf("%s expects %s, which names no open bug", path, bug)
+		}
+	}
+}
+
+func TestEveryOpenBugIsExpected(t *testing.T) {
+	expected := expectedBugs(t)
+	unmarked := slices.DeleteFunc(openBugs(t), func(bug string) bool { return expected[bug] != "" })
+	expectOnly(t, "the list of open bugs that no test expects", slices.Collect(maps.Keys(unexpected)), unmarked)
 }
