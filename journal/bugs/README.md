@@ -418,6 +418,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An extension that reaches the next event ends the running cut](extension_ends_the_cut_it_extends.md)
 - [An extension changed a shortfall's cause to `forecast`](extension_erases_shortfall_cause.md)
 - [An extension into an opt-out cut the home all the same](extension_ignores_opt_out.md)
+- [An extension booked half as much again as the target](extension_passes_lowered_target.md)
 - [An extension's dry run left out a recovery in its scope](extensions_dry_run_ignores_recovery.md)
 - [A winter in °F was read as °C](fahrenheit_winter_is_read_as_celsius.md)
 - [A backup that could not be saved counted as taken](failed_backup_counts_as_taken.md)
@@ -678,6 +679,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A history that read low overloaded its transformer](low_history_overloads_its_transformer.md)
 - [Homes whose devices understate their draw recovered a little late](low_watts_recovers_a_little_late.md)
 - [A lower rating of booked feeders warned of nothing](lower_rating_warns_of_nothing.md)
+- [Until an upgrade was finished, an extended cut's target often could not be lowered](lower_target_refused_in_mid_upgrade.md)
 - [A shortfall from a lowered limit blames the forecast](lowered_limit_blames_the_forecast.md)
 - [A lower target does nothing after a restore](lowered_target_ignored_after_restore.md)
 - [A lower target moved kW to a feeder that had none](lowered_target_takes_other_events_kw.md)
