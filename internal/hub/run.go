@@ -107,7 +107,7 @@ func newShift(dir Dir, config Config, staying []*unit, machine *Machine, log *sl
 		u.with(func(s *steward.Steward, _ protocol.Millis) {
 			s.SetReadyBy(p.ReadyBy)
 			s.Join(household)
-			u.Access, p.Learned = p.Access, s.Learned()
+			u.Access, p.Learned, p.Converted = p.Access, s.Learned(), s.Converted()
 		})
 		u.port, s.units = s.drivers[p.Driver].Open(p.Target), append(s.units, u)
 	}

@@ -55,6 +55,8 @@ type Target struct {
 	Access
 	// Learned is what the last Reading had.
 	Learned Learned `json:"-"`
+	// Converted is what the last Reading's scale had, if there has been one.
+	Converted Maybe[bool] `json:"-"`
 	// The sensors that go with a device which has none of its own.
 	TemperatureSensor string `json:"temperature_sensor,omitempty"`
 	PowerSensor       string `json:"power_sensor,omitempty"`

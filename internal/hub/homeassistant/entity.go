@@ -126,10 +126,27 @@ func (p *port) learnUnit(ctx context.Context, e *entity) error {
 			return err
 		}
 	}
-	if p.unit.degree == 0 || p.apart(e, p.system) <= p.apart(e, p.unit) {
+	if p.unit.degree == 0 {
+		p.unit = p.firstUnit(e)
+	} else if p.apart(e, p.system) <= p.apart(e, p.unit) {
 		p.unit = p.system
 	}
 	return nil
+}
+
+// firstUnit is the system's, unless the entity's highest setting shows that it is still in the one that the hub last saw.
+func (p *port) firstUnit(e *entity) unit {
+	divide := 45.0 // no room's highest setting is above this in Celsius, or below it in Fahrenheit
+	if e.domain() == "water_heater" {
+		divide = 100
+	}
+	switch was, most := p.target.Converted, e.number("max_temp"); {
+	case !was.Known || !most.Known || was.Value != (most.Value > divide):
+		return p.system
+	case was.Value:
+		return units["°F"]
+	}
+	return units["°C"]
 }
 
 func (p *port) learnSystem(ctx context.Context) error {

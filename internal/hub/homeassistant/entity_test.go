@@ -147,3 +147,22 @@ func TestAChangeOfUnitsMovesNoTemperature(t *testing.T) {
 		mu.Unlock()
 	}
 }
+
+func TestARestartInAChangeOfUnitsMovesNoTemperature(t *testing.T) {
+	for id, shown := range map[string][]string{
+		"climate.a":      {`"temperature":20,"max_temp":35`, `"temperature":68,"max_temp":95`},
+		"water_heater.a": {`"temperature":20,"max_temp":75`, `"temperature":68,"max_temp":140`},
+	} {
+		names := []string{"°C", "°F"}
+		for was := range names {
+			for system := range names {
+				for _, entity := range []int{was, system} {
+					target := driver.Target{Address: id, Converted: driver.Just(was == 1)}
+					if r, err := holdingIn(t, names[system], id, "heat", shown[entity]).Open(target).Read(t.Context()); err != nil || r.Setpoint.Value != 2000 {
+						t.Errorf("from %s to %s, %s with %s reads %v: %v", names[was], names[system], id, shown[entity], r.Setpoint, err)
+					}
+				}
+			}
+		}
+	}
+}

@@ -28,6 +28,7 @@ type charger struct {
 	lostAt, foundAt protocol.Millis
 	// unservedAt is since when a car has had no session at a charger that begins none, or zero.
 	unservedAt protocol.Millis
+	setbacks   setbacks
 	// ended says that the car was last seen with no session.
 	ended bool
 	// stalled says that the car waits for the hub to begin a session. One was last asked for at startedAt.

@@ -291,6 +291,11 @@ func (s *Steward) SetReadyBy(readyBy string) {
 // Learned returns what a charger's driver must be told again when it is opened.
 func (s *Steward) Learned() driver.Learned { return s.keeper.Learned }
 
+// Converted tells its driver whether the dial was last shown in Fahrenheit.
+func (s *Steward) Converted() driver.Maybe[bool] {
+	return driver.Maybe[bool]{Value: s.keeper.Converted, Known: s.keeper.Dial.Known}
+}
+
 // RefusedCard returns the last card that a charger turned away, if any.
 func (s *Steward) RefusedCard() string { return s.reading.RefusedCard }
 

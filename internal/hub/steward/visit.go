@@ -15,6 +15,9 @@ const (
 	endsWithin, endsAtOnce = 30 * protocol.Second, 6 * protocol.Second
 	// A car that waits with no session gets one from the hub after awaitsCard, in which its charger could have begun one.
 	awaitsCard = 20 * protocol.Second
+	// After promptRetries interruptions between which a car took less than fruitfulWh, it waits retriesAfter, and twice as long each time.
+	// It may be full, or may only be waiting for its own timer.
+	promptRetries, fruitfulWh, retriesAfter = 2, 100, 15 * protocol.OneMinute
 	// A charger that was cut off has told what happened meanwhile within toldWithin.
 	toldWithin = 2 * protocol.OneMinute
 	// In shortestTrip a car can go and come back, or another take its place.
@@ -51,6 +54,29 @@ type Visit struct {
 type stint struct {
 	from        protocol.Millis
 	offer, peak protocol.Watts
+}
+
+// setbacks counts the interruptions of a visit since its car last charged. It had been given so much by the latest.
+type setbacks struct {
+	visit protocol.Instant
+	given float64
+	count int
+}
+
+func (s *setbacks) add(v *Visit) {
+	if v.Since != s.visit || v.Given >= s.given+fruitfulWh {
+		s.count = 0
+	}
+	s.visit, s.given, s.count = v.Since, v.Given, s.count+1
+}
+
+// wait returns for how long a car goes without a session before the hub begins one.
+func (s *setbacks) wait(v *Visit) protocol.Millis {
+	const mostDoublings = 4
+	if !v.Admitted || v.Since != s.visit || s.count <= promptRetries {
+		return awaitsCard
+	}
+	return retriesAfter << min(s.count-promptRetries-1, mostDoublings)
 }
 
 // watchCar keeps the visit up to date. Wherever the readings leave doubt, the car wants more.
@@ -97,6 +123,9 @@ func (c *charger) watchCar(timer protocol.Millis, r *driver.Reading, power proto
 		v.Given, v.Declined = 0, false
 	} else if unseen > 0 && sessionless(r.Car) || r.Departure == driver.PerhapsDeparted {
 		v.Given = 0 // its session ended unseen, so this may be another car
+	}
+	if v.Interrupted && !before.Interrupted {
+		c.setbacks.add(v)
 	}
 	c.learnEnding(timer, r.Car)
 	c.measureCar(timer, r)
@@ -149,7 +178,7 @@ func (c *charger) wantsSession(timer protocol.Millis, r *driver.Reading) bool {
 		c.unservedAt = timer
 	}
 	shutOut := r.Entry == driver.TurnedAway || r.Entry == driver.NeedsCard && !v.Admitted
-	return v.Paused && sessionless(r.Car) && !shutOut || unserved && timer-c.unservedAt >= awaitsCard
+	return v.Paused && sessionless(r.Car) && !shutOut || unserved && timer-c.unservedAt >= c.setbacks.wait(v)
 }
 
 // checkGuess has a resident's stop stand however late it is told. No wait for a charger's queue is sure to be long enough.

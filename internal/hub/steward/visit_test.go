@@ -223,3 +223,25 @@ func TestAStopDoesNotOutlastALongTimeInWhichTheChargerCouldNotTell(t *testing.T)
 	h.idle(driver.Untold, 10*protocol.Second)
 	h.expect("what may be another car gets a session", h.idle(driver.Parked, minute))
 }
+
+func TestAFullCarWhoseSessionsAreEndedIsTriedEverMoreSeldom(t *testing.T) {
+	h := free(t, driver.AwaitsHub)
+	interrupt := func() {
+		h.Interrupted = false
+		h.idle(driver.Declining, 8*protocol.Second)
+		h.Interrupted = true
+	}
+	for range 2 {
+		interrupt()
+		h.expect("the first tries are prompt", h.idle(driver.Finished, 5*minute))
+	}
+	for _, wait := range []protocol.Millis{15 * minute, 30 * minute} {
+		interrupt()
+		h.expect("then it is left alone", !h.idle(driver.Finished, wait-minute))
+		h.expect("but not for good", h.idle(driver.Finished, 2*minute))
+	}
+	h.Car, h.Power, h.Interrupted = driver.Charging, driver.Just[protocol.Watts](7200), false
+	h.run(5 * minute)
+	interrupt()
+	h.expect("one that has charged since is served at once", h.idle(driver.Finished, minute))
+}
