@@ -31,6 +31,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Two runs' errors, a preview that lacked a shard and a time-out were never traced](full_size_failures_not_traced.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
+- [A home that leaves a stand-in's shard loses its model](home_leaving_stand_in_loses_model.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [A house that has only cooled is taken to be colder than it is](house_that_only_cooled_seems_colder.md)
 - [A hub gives back only the setpoint that it saw](hub_gives_back_only_what_it_saw.md)
@@ -66,6 +67,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
+- [A disk that is rolled back across the authority's rotation never catches up](rotation_strands_rolled_back_server.md)
 - [A cut that was scaled down still aims at its ask](scaled_down_cut_aims_at_its_ask.md)
 - [Days with two peaks, and two other scenarios, fail guards](second_peak_misses_its_guards.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
@@ -73,6 +75,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
+- [Minutes that a stand-in measures stay wrongly paid after the models return](stand_in_underpays_cut.md)
 - [With whole-degree thermostats, a steered cut is misreported](steered_cut_of_coarse_inverters_misreported.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
 - [With strips in every home, a report is slightly high](strips_report_is_slightly_high.md)
@@ -515,6 +518,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a freeze, a passing rise in other load took the night's turns for good](frozen_surge_takes_turns_for_good.md)
 - [In a freeze, turns that a derating took were not given back before a later cut](frozen_turns_not_returned_between_cuts.md)
 - [After a cancel, batteries with nothing to refill kept a neighbour's hold in place](full_batteries_keep_uncut_home_held.md)
+- [The hub began one session after another for a full car](full_car_gets_sessions_without_end.md)
 - [A cluster of 15 could not replace a disk](full_cluster_cannot_replace_disk.md)
 - [Keeping fewer backups did not free a full volume](full_shelf_ignores_lower_keep.md)
 - [A store with no room for a plan raised no fault](full_storage_raises_no_fault.md)
@@ -1042,6 +1046,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A rename booked a final home again](rename_books_final_home_again.md)
 - [A rename made a doubted forecast trusted](rename_drops_weather_doubt.md)
 - [A late rename settled a silent home at nothing](rename_settles_silent_home_at_nothing.md)
+- [A change of feeder under a stand-in erased learned models](rename_under_stand_in_erases_models.md)
 - [A renamed feeder's holdout was paid nothing](renamed_feeder_unpays_its_holdout.md)
 - [A battery's limit that is renewed in a cut is dropped](renewed_battery_limit_dropped_in_cut.md)
 - [A repeated export or weather import was recorded twice](repeat_acts_twice.md)
@@ -1078,6 +1083,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A respelt feeder lost its rating](respelt_feeder_loses_rating.md)
 - [A restart after moved ends blamed the residents](restart_after_moved_ends_blames_residents.md)
 - [A restart makes the dispatcher forget a dead hub](restart_forgets_dead_hub.md)
+- [A hub that restarted in a change of units lost the resident's setting](restart_in_change_of_units_loses_setting.md)
 - [A hub's restart puts a car's deadline off](restart_puts_off_cars_deadline.md)
 - [A compressor started just before a cut was counted for a whole step of it](restart_raises_false_shortfall.md)
 - [A restart ran the morning's warm-up again, inside the cut](restart_replays_mornings_warm_up.md)

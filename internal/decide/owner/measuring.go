@@ -57,6 +57,8 @@ type sectionMeasuring struct {
 	kept      kept
 	// awaited, unless zero, names saved models that could not be read. The section then runs on cautious ones, which it never saves.
 	awaited record.Chain
+	// savedMembers are those of the save that it began from. Only an owner that could not read every save keeps them.
+	savedMembers forecast.Members
 	// saving counts its saves in flight.
 	saving int
 	// awaitingSave has the requests that are answered once its models are committed, oldest first.

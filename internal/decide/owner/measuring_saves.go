@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -66,7 +67,7 @@ func InTurn(pieces int, work func(int)) {
 // ErrModelsDamaged marks saved models that no server has whole. Only those may be saved over.
 var ErrModelsDamaged = errors.New("they are damaged on every server")
 
-var errUnread = schema.Errorf(schema.Unavailable, "no server can read this feeder's saved models now, so nothing can be added to them; try again")
+var errUnread = schema.Errorf(schema.Unavailable, "no server can read some saved models now, so nothing can be added to this feeder's; try again")
 
 // Saves returns the models at the end of a section's chain.
 type Saves func(section uint32, chain record.Chain) ([]byte, error)
@@ -111,6 +112,9 @@ func (o *Owner) restoreLearning(from Inheritance) {
 	o.modelsLost = from.Err
 	for i, b := range from.sections {
 		s := o.sections[i]
+		if from.Err != nil {
+			s.savedMembers = b.models.Members()
+		}
 		o.models.RestoreSaved(b.models)
 		o.modelsLost = errors.Join(o.modelsLost, b.damaged, o.book.RestoreAmong(b.totals, b.shelved))
 		s.kept, s.awaited, s.savedAt = b.kept, b.awaited, o.models.AsOf(s.stored().Feeder)
@@ -118,9 +122,11 @@ func (o *Owner) restoreLearning(from Inheritance) {
 	}
 }
 
-// standsIn reports whether a save of the section's models could replace some that were not read, or drop the last copy of what such a section has taken over.
+// standsIn reports whether a save of the section's models could lose some. While any are unread, whatever has joined a section
+// may have come from those, and whatever has left it may have gone where nothing is saved.
 func (s *section) standsIn() bool {
-	return slices.ContainsFunc(s.owner.sections, func(other *section) bool { return other.awaited.Links > 0 && (other == s || other.joined) })
+	awaits := func(s *section) bool { return s.awaited.Links > 0 }
+	return awaits(s) || slices.ContainsFunc(s.owner.sections, awaits) && !s.owner.models.HasOnly(s.stored().Feeder, s.savedMembers)
 }
 
 // patchable reports whether the state will still have the section's last save when a new one is applied.
@@ -151,7 +157,7 @@ func (s *section) lend() {
 func (s *section) proposeLearn(learn *shard.Learn, done func(*shard.Result)) {
 	if s.standsIn() {
 		learn.Models = nil
-		if s.awaited.Links > 0 && s.awaited != s.stored().Kept { // they are on the shelf, and totals of this date would have others taken in their place
+		if own := cmp.Or(s.awaited, s.kept.chain); own.Links > 0 && own != s.stored().Kept { // they are on the shelf, and totals of this date would have others taken in their place
 			if done != nil {
 				done(&shard.Result{Err: errUnread})
 			}
