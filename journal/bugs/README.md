@@ -65,6 +65,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel held preheated homes for hours, with room to spare](preheated_homes_held_with_room_to_spare.md)
 - [Preheated homes that read in whole degrees are underreported](preheated_whole_degree_homes_underreported.md)
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
+- [After a restore, a raise is admitted for more than is given](raise_after_restore_counts_waiting_feeder.md)
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
 - [A disk that is rolled back across the authority's rotation never catches up](rotation_strands_rolled_back_server.md)
@@ -230,6 +231,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A car that waited for its own timer was paid in full](car_on_a_timer_is_paid.md)
 - [Under protection, cars left short after a night's cut and an outage](cars_leave_short_after_a_cut_and_an_outage.md)
 - [Cars that were left for last made a peak before their deadline](cars_left_for_last_make_a_peak.md)
+- [A call's ceiling and its lack of a holdout were shown nowhere](ceiling_and_no_holdout_not_shown.md)
 - [A call that its ceiling refused was told that homes would grow too cold](ceiling_refusal_blames_comfort.md)
 - [A call that its ceiling refused was told that the rest was promised](ceiling_refusal_blames_other_events.md)
 - [A Celsius thermostat in a Fahrenheit home was held too low](celsius_thermostat_in_fahrenheit_home.md)
@@ -266,6 +268,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a cancel in a freeze, cold homes wait while warm neighbours hold turns](cold_homes_wait_behind_warm_ones.md)
 - [An account that is dated ahead is shown as the present one](coming_account_shown_as_present.md)
 - [A feeder with a comma in its name broke its link to protection](comma_in_feeder_breaks_link.md)
+- [`programme set` dropped an event from its season with no word](command_drops_an_events_pay.md)
 - [A command gives up behind three frozen servers](command_never_passes_three_frozen_servers.md)
 - [The command line took the time from a server with a wrong clock](command_takes_time_from_gated_server.md)
 - [A server did not start with an open-file limit of 65,536](common_file_limits_stop_start.md)
@@ -356,12 +359,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device's row with another home was counted as unchanged](device_row_with_other_home_ignored.md)
 - [A device that gave no time could ignore its plans](device_without_time_may_ignore_plans.md)
 - [Devices that took no plan were promised, and not named](devices_that_take_no_plan_are_promised.md)
+- [A dialog showed one start and booked another](dialog_shows_a_start_that_has_moved.md)
 - [A hold that was dismissed while the bridge was down was written again](dismissed_hold_written_again.md)
 - [A device that disobeyed ignored a tighter floor](disobeying_device_ignores_tighter_floor.md)
 - [An opt-out for next month took a transformer out of a call](distant_opt_out_refuses_booking.md)
 - [Two ditto marks swallowed the rows between them](ditto_marks_swallow_medical_rows.md)
 - [Beside a doubted device, a running minute's headroom was lowered below what had been drawn](doubt_lowers_running_minutes_headroom.md)
 - [Moving a doubted home freed its old transformer](doubted_home_moved_frees_transformer.md)
+- [The data screen gave no next step, or a wrong one](doubts_give_no_next_step.md)
 - [Downtime used up the wait for house meters](downtime_uses_up_the_wait_for_meters.md)
 - [A guard that was written wrongly in the query was dropped](dropped_parameter_makes_real_change.md)
 - [Each alarm that the receiver is slow to refuse delays all those behind it](each_slow_refusal_delays_other_alarms.md)
@@ -371,6 +376,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A heater whose slot is before its first turn keeps a cancelled cut](early_slot_keeps_cancelled_cut.md)
 - [One lost order leaves a thermostat's schedule off](echoed_resume_leaves_schedule_off.md)
 - [One lost order leaves a water heater off](echoed_switch_order_leaves_tank_off.md)
+- [Changing an order's limit rewrote the night](edited_order_rewrites_the_night.md)
 - [An emergency cut is refused for homes at their programme's limit](emergency_cut_refused_at_limit.md)
 - [Homes at their limit are not paid for all of an emergency cut](emergency_cut_underpaid_at_limit.md)
 - [After a bridge lost its store, holds that it removed stayed outstanding for an hour](empty_bridge_store_leaves_cancel_outstanding.md)
@@ -405,6 +411,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Exact meter histories were set aside as unrelated](exact_histories_set_aside.md)
 - [The example device stopped heating if its certificate file could not be read](example_device_stops_without_authority.md)
 - [The example device declares a pickup that it never follows](example_never_follows_pickup.md)
+- [An excluded home was said to serve the cut](excluded_home_said_to_serve_the_cut.md)
 - [An export waited for ever on a server that stood still](export_hangs_on_stalled_server.md)
 - [A battery in a home that exports was reported as drawing hundreds of kW](exporting_homes_battery_taken_to_charge.md)
 - [Exports that came before net readings in batches came off twice](exports_before_net_batches_come_off_twice.md)
@@ -682,6 +689,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Overrides were dropped after a bridge's store was lost](lost_store_drops_overrides.md)
 - [A history that read low overloaded its transformer](low_history_overloads_its_transformer.md)
 - [Homes whose devices understate their draw recovered a little late](low_watts_recovers_a_little_late.md)
+- [A lower limit on an order named no event at stake](lower_order_limit_names_no_event.md)
 - [A lower rating of booked feeders warned of nothing](lower_rating_warns_of_nothing.md)
 - [Until an upgrade was finished, an extended cut's target often could not be lowered](lower_target_refused_in_mid_upgrade.md)
 - [A shortfall from a lowered limit blames the forecast](lowered_limit_blames_the_forecast.md)
@@ -730,6 +738,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An inverter with a new address stays out of reach](moved_inverter_stays_out_of_reach.md)
 - [A peak that was moved by an hour lost two thirds of its kW](moved_peak_loses_most_of_its_kw.md)
 - [A gateway that reached a peer port exited as removed](moved_server_ends_gateways.md)
+- [A moved target was shown beside the call's ask](moved_target_reads_as_a_shortfall.md)
 - [A home that moved twice was answered as unknown](moving_home_answered_unknown.md)
 - [A home that was moving at the backup was not doubted](moving_home_not_doubted_after_restore.md)
 - [Indoor units that shared a meter were counted twice](multi_split_counted_twice.md)
@@ -963,6 +972,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A raise was promised on homes that tomorrow's event had used up](raise_promises_homes_of_later_event.md)
 - [A raise was promised for a minute before those that it had planned](raise_promises_minute_it_did_not_plan.md)
 - [A raise was promised on homes that had overridden](raise_promises_overridden_homes.md)
+- [A raise took the holdout with no word](raise_takes_the_holdout_unannounced.md)
 - [An ask of 80 kW cut 350](raised_ask_cuts_four_times_over.md)
 - [An ask of 160 kW cut 303 once another event was cancelled](raised_ask_outlasts_cancelled_event.md)
 - [An operator's raised limit outlasted a smaller nameplate](raised_limit_outlasts_smaller_nameplate.md)

@@ -180,7 +180,7 @@ func writeChores(p page, c backup.Contents) {
 	p.line("Once it runs:")
 	p.line("  Those under Access have their tokens again, but for %s, who has a new one. Remove any who have left since.", control.FirstAdmin)
 	p.line("  The gateways and workers that are named above have access again. Repeat the removals of gateways and workers made since the backup.")
-	p.line("  Repeat the medical exclusions, opt-outs, imports, revocations of devices and changes of settings, too.")
+	p.line("  Repeat the medical exclusions, opt-outs, unenrolments, rulings, imports, revocations of devices and changes of settings, too.")
 	if len(c.Recipients) > 0 {
 		p.line("  New backups are encrypted to the recipients above. If one was retired since, change them at once with 'rebound backup policy'.")
 	}
