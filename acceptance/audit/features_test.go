@@ -71,6 +71,9 @@ func TestOnlyAnAnswerThatSaysSoLeavesSomeMinutesLess(t *testing.T) {
 		{"unsaid", Targets, "promises 1 kW", func(s sample) { s.target().Reason = "" }},
 		{"where all had one figure", Targets, "promises 1 kW", func(s sample) { s.event.Call.Shape = nil }},
 		{"less than was answered", Targets, "promises 0.5 kW", func(s sample) { s.event.Promises[2].AdmittedKW = 0.5 }},
+		{"nothing in any minute", Targets, "in no minute", func(s sample) {
+			s.event.Promises, s.last().Attempts[0].Event.Promises = s.event.Promises[:1], s.event.Promises[:1]
+		}},
 		{"more than the target", Targets, "promises 3 kW", func(s sample) { s.event.Promises[2].AdmittedKW = 3 }},
 	})
 }

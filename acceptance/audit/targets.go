@@ -49,6 +49,14 @@ func (v *Verdict) checkTarget(x *Exchange, event schema.Event) {
 	}
 	lead := target.From.Sub(change.At)
 	v.expect(lead.Abs() <= targetLead+time.Minute || target.From.Equal(event.Call.Start), Targets, "%s was answered at %s, and holds from %s", x.RequestID, change.At, target.From)
+	// A late answer may show later changes in place of the minutes that had the whole target.
+	if uneven && len(answered.Changes) == i+1 {
+		reached := !target.From.Before(change.End)
+		for m := minuteOf(target.From); m < minuteOf(change.End); m++ {
+			reached = reached || promiseAt(answered, m) >= target.AdmittedKW-roundingKW
+		}
+		v.expect(reached, Targets, "%s was admitted %g kW, which event %d promises in no minute", x.RequestID, target.AdmittedKW, event.ID)
+	}
 	for m, until := minuteOf(target.From), minuteOf(standsUntil(event, i)); m < until; m++ {
 		least := target.AdmittedKW
 		if uneven {
