@@ -47,9 +47,10 @@ We took the backup's plan to size a cut that a later plan proves. But a lower ta
 | Hold every minute that no plan in hand covers | Not kept. Plans are made afresh so often that nearly every restore over a cut would need a ruling |
 | Pay what each home's total lacks, and hold the rest | Not built. A total's error grows with the gap, and one of 14 hours hides a cut of two. One home's luck would be paid whenever it was good |
 | Compare a feeder's rooms with what the stand-in would have left them lacking | Tried. The turns after the cut were lost too, and two runs of one unchanged cut should have lacked 2 and 15 kWh where they lacked over 40 |
-| **Require the rooms to lack most of the claim** | Chosen: 85% as the cut ends, and half from 30 minutes later. They are read at the return, however long the gap |
+| Require the rooms to lack 85% of the claim as the cut ends, and half from 30 minutes later | Tried. Any cut's lack passes through so wide a band: 119 kWh were paid for 73, and 71 for 110 |
+| **Require the rooms to lack most of the claim, and ask them only at once** | Chosen: 85% as the cut ends, 75% a quarter of an hour later, and at most 115%. After that the minutes are held |
 
-These kWh are of the minutes in doubt:
+These kWh are of the minutes in doubt, and the verdicts are those of the wide band. All five are now held:
 
 | Case | Claimed | Rooms lack | Verdict |
 |---|---|---|---|

@@ -471,6 +471,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A rename changed final rows' feeders](final_rows_change_after_rename.md)
 - [The first cut's export named the holdout of the third](first_cut_names_the_holdout_of_the_third.md)
 - [On their first evening, batteries are paid for their own supply](first_evening_pays_batteries_own_supply.md)
+- [Two meters on a street ended the wait for the other eighteen](first_part_of_meters_ends_the_wait.md)
 - [First plans took resuming thermostats for ones that run when freed](first_plans_ignore_resuming.md)
 - [A first survey in a cut misleads the baseline](first_survey_in_a_cut_misleads.md)
 - [A sound meter's history was set aside when it came with half of its devices](first_vendors_file_condemns_sound_meter.md)
@@ -1116,6 +1117,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A restore left a gateway out of rotations](restore_leaves_gateway_out_of_rotation.md)
 - [A restore on a clock that was ahead revived a cancelled event](restore_on_fast_clock_skips_suspension.md)
 - [A restore on a clock that was behind left no device in doubt](restore_on_slow_clock_skips_doubt.md)
+- [After a restore, a halved target was paid at its old depth](restore_overpays_halved_target.md)
 - [After a restore, a cancelled cut was paid for](restore_pays_for_cancelled_cut.md)
 - [A late restore pays for a cut that was cancelled](restore_pays_for_cut_never_planned.md)
 - [After a restore, a cut whose target had been lowered was paid in full](restore_pays_for_lowered_target.md)
@@ -1128,6 +1130,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Plans with no floor were sent after a restore](restore_sends_plans_with_no_floor.md)
 - [After a restore, silent homes were told that they were free while a lost plan held them](restore_tells_held_homes_free.md)
 - [A lost plan was counted for a later event with the same id](restore_twice_counts_homes_armed.md)
+- [After a restore, a raised target was paid at the backup's depth](restore_underpays_raised_target.md)
 - [A restore that used a removed name let the removed server back in](restore_unrevokes_removed_server.md)
 - [A restored cluster dated its first backup before the one that it came from](restored_clusters_backup_dated_before_its_source.md)
 - [A restored shard threw away what devices had told it, when its clock came to be trusted](restored_owner_dropped_what_it_heard.md)
@@ -1189,6 +1192,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The report of a day's second event was off after a night setback](second_event_report_misses_echo.md)
 - [A second extension took away the first one's confirmed figure](second_extension_lowers_confirmed_figure.md)
 - [A server from an earlier forcing stopped the majority of a later one](second_forced_gate_stops_majority.md)
+- [Rows became final on one of a home's two meters](second_meters_come_too_late.md)
 - [A second move between shards changed a final row](second_move_books_recovery_twice.md)
 - [A second slip in a season raised no alarm](second_narrowing_raises_no_alarm.md)
 - [Of two who add one programme, the second replaces the first's terms](second_new_programme_replaces_first.md)
@@ -1442,6 +1446,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A backup could not be verified from a pipe](verify_cannot_read_pipe.md)
 - [A viewer could find the holdout home by home](viewer_looks_up_the_holdout.md)
 - [A viewer could void an operator's console link](viewer_voids_console_links.md)
+- [A home's record still gave viewers the holdout](viewers_record_of_a_home_names_holdout.md)
 - [After a flicker, a fault or a swap of cars, a car never charged](waiting_car_gets_no_second_session.md)
 - [A charger that waits for its central system never charged](waiting_charger_never_charges.md)
 - [Units that read warm were taken to have heat to spare](warm_sensor_chills_and_underpays.md)

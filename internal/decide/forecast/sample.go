@@ -92,6 +92,8 @@ type Sample struct {
 	Thaw *Thaw
 	// HousesRead is how far its transformer's house meters have been read, or zero.
 	HousesRead protocol.Minute
+	// Houses has those meters, or is nil. The next import changes it.
+	Houses *intake.Billing
 	// Protection would have withheld these shares of what plans just did, to keep the limits of its transformer and of its feeder.
 	ForTransformer, ForFeeder float32
 	// Dark means that its transformer's meter shows a power cut.
@@ -243,8 +245,8 @@ func (m *Models) Sample(slot grid.Slot, visit func(*Sample)) bool {
 func (m *Models) describeSite(t *transformer, sample *Sample) {
 	sample.Transformer, sample.Dark = t.id, t.meter.state(m.swept.Start()) == MeterDark
 	sample.ForTransformer, sample.ForFeeder = t.protected.share, t.section.protected.share
-	if sample.HousesRead = 0; t.billing != nil {
-		sample.HousesRead = t.billing.newest
+	if sample.HousesRead, sample.Houses = 0, nil; t.billing != nil {
+		sample.HousesRead, sample.Houses = t.billing.newest, &t.billing.sums
 	}
 }
 

@@ -72,6 +72,31 @@ func Mark(id string) uint32 {
 // Start returns when the first of the hours begins.
 func (h *Billing) Start() protocol.Minute { return h.until - HouseHours*60 }
 
+// MetersOf returns the most meters of what a home draws that have been read side by side since a minute.
+// So one that was replaced does not count beside its successor. A nil Billing has none.
+func (h *Billing) MetersOf(home string, since protocol.Minute) (most int) {
+	if h == nil {
+		return 0
+	}
+	mark := Mark(home)
+	var read [][]grid.Span
+	for i := range h.meters {
+		if m := &h.meters[i]; m.home == mark && !m.exported && !m.left && len(m.counted) > 0 {
+			read = append(read, m.counted)
+		}
+	}
+	for _, spans := range read {
+		last, beside := spans[len(spans)-1].Until-1, 0
+		for _, other := range read {
+			if last >= since && slices.ContainsFunc(other, func(s grid.Span) bool { return s.From <= last && last < s.Until }) {
+				beside++
+			}
+		}
+		most = max(most, beside)
+	}
+	return most
+}
+
 // Clone returns a copy that shares nothing that Add changes.
 func (h *Billing) Clone() *Billing {
 	return &Billing{h.until, slices.Clone(h.hours), slices.Clone(h.meters)}

@@ -289,7 +289,7 @@ func TestATargetThatMovedAfterTheBackupIsPaidAsMadeOrHeld(t *testing.T) {
 	for _, c := range []struct {
 		ask      protocol.Watts
 		targetKW float64 // zero leaves it alone
-	}{{1200, 0}, {1200, 4}, {1200, 12}, {300, 24}} {
+	}{{1200, 0}, {1200, 4}, {1200, 12}, {1200, 18}, {300, 24}, {500, 22}} {
 		for _, after := range []int{-30, 10, 30, 60, 180} {
 			t.Run(fmt.Sprintf("%v, restored at %d", c, after), func(t *testing.T) {
 				t.Parallel()
@@ -315,6 +315,9 @@ func TestATargetThatMovedAfterTheBackupIsPaidAsMadeOrHeld(t *testing.T) {
 				}
 				if c.targetKW == 0 && after <= 10 && held > 0 {
 					t.Error("the totals and the rooms bear this cut out, so it needs no ruling")
+				}
+				if c.targetKW != 0 && after >= 30 && held < 1 {
+					t.Error("nothing is held, though rooms that are catching up cannot tell how deep the cut was")
 				}
 			})
 		}

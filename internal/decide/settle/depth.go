@@ -27,12 +27,12 @@ func (g *gap) depthIsKnown(a *account) bool {
 
 // askRoom notes what a house has come to lack over a gap.
 func (g *gap) askRoom(a *account) {
-	// As a cut ends, rooms lack nearly all of it. Once they could have made up over half, what is left could be of a much smaller one.
-	const nearlyAll, half, catchingUp = 0.85, 0.5, 30 // minutes
+	// As a cut ends, rooms lack nearly all of it. Soon nobody knows how much they have made up, so any lack fits a deeper or a shallower cut.
+	const nearlyAll, most, catchingUp = 0.85, 0.75, 15 // minutes
 	s, u := g.sample, &g.row(a.ID).unsized
-	if u.due, u.lacked = 0, 0; s.House.Known && !s.Waits && !s.Abilities.Has(protocol.Timed) {
-		since := min(max(float32(g.until.Minute()-a.End)/catchingUp, 0), 1)
-		u.due, u.lacked = nearlyAll-since*(nearlyAll-half), s.Scale*(s.House.Debt-g.house.Debt)
+	since := max(float32(g.until.Minute()-a.End)/catchingUp, 0)
+	if u.due, u.lacked = 0, 0; since <= 1 && s.House.Known && !s.Waits && !s.Abilities.Has(protocol.Timed) {
+		u.due, u.lacked = nearlyAll-since*(nearlyAll-most), s.Scale*(s.House.Debt-g.house.Debt)
 	}
 }
 
@@ -53,7 +53,7 @@ func (w *weighing) holdUnsized() {
 
 // roomsBearOut reports whether the rooms lack enough of what is claimed, and not so much more that the cut was deeper.
 func (w *weighing) roomsBearOut() bool {
-	const most = 1.25
+	const most = 1.15
 	var all, witnessed, due, lacked float32
 	var witnesses int
 	for _, e := range w.sheet.entries {

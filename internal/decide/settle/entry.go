@@ -79,8 +79,9 @@ type entry struct {
 
 	kind  grid.Kind      `wire:"3400,since7"`
 	rated protocol.Watts `wire:"3401,since7"`
-	// housesRead is as in its last sample.
+	// housesRead and houses are as in its last sample.
 	housesRead protocol.Minute `wire:"-"`
+	houses     *intake.Billing `wire:"-"`
 
 	rows   []row   `wire:"12"`
 	traces []trace `wire:"3402,since7"`

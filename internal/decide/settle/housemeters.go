@@ -53,6 +53,16 @@ func (h *houseMeter) covers(from, until protocol.Minute) bool {
 	return true
 }
 
+// drawing returns how many meters of what the home draws have sent readings.
+func (h *houseMeter) drawing() (n int) {
+	for _, c := range h.channels {
+		if !c.exported {
+			n++
+		}
+	}
+	return n
+}
+
 // channel is what one meter counted in one direction: watt-hours by the quarter hour, or Unread.
 type channel struct {
 	mark     uint32          `wire:"1"`
@@ -168,7 +178,6 @@ func (a *account) takeReadings(meter *grid.HouseReadings, readings iter.Seq[inta
 func (s *sheet) awaitsMeters(a *account) bool {
 	type street struct {
 		whole, partial int
-		passed         bool // its newest readings are from after the event's, so it may have sent none of those
 	}
 	streets := map[string]street{}
 	for _, e := range s.entries {
@@ -182,7 +191,11 @@ func (s *sheet) awaitsMeters(a *account) bool {
 		t := streets[e.transformer]
 		switch meter := a.meterOf(e.home); {
 		case meter == nil:
-			t.passed = e.housesRead > a.until()
+			if e.housesRead > a.until() { // the street's readings have passed the event's, so those may have been skipped
+				t.partial++
+			}
+		case meter.drawing() < e.houses.MetersOf(e.home, a.Start-2*protocol.Horizon):
+			return true // what has come would pass for the whole home
 		case meter.covers(max(a.Start-beside, min(e.from.Minute(), a.Start)), a.End+beside):
 			t.whole++
 		default:
@@ -191,7 +204,7 @@ func (s *sheet) awaitsMeters(a *account) bool {
 		streets[e.transformer] = t
 	}
 	for _, t := range streets {
-		if t.partial > t.whole || t.passed && t.whole == 0 {
+		if t.partial > t.whole {
 			return true
 		}
 	}

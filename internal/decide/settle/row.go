@@ -94,7 +94,7 @@ func (e *entry) row(event protocol.EventID) *row {
 // watch notes power cuts, and the device's part in each event.
 func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held forecast.Held) {
 	s := e.sheet
-	e.kind, e.rated, e.housesRead = sample.Kind, sample.Rated, sample.HousesRead
+	e.kind, e.rated, e.housesRead, e.houses = sample.Kind, sample.Rated, sample.HousesRead, sample.Houses
 	if e.hear(facts); slices.ContainsFunc(s.accounts, func(a *account) bool { return a.cuts(s.through - 1) }) {
 		e.protection.add(sample)
 	}

@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"iter"
 	"reflect"
 	"slices"
 	"testing"
@@ -210,5 +211,59 @@ func TestAnOldHandOverIsNotBookedAgainAfterTheEventsEnd(t *testing.T) {
 	to.runUntil(to.now + 2)
 	if _, moved := to.book.Settlements(1, to.held); len(moved) > 0 {
 		t.Errorf("a home that came after the recovery has the parts %+v", moved)
+	}
+}
+
+// readSteady gives one meter a steady load between two minutes, as an import does.
+func (h *homes) readSteady(billing *intake.Billing, i int, meter string, from, until protocol.Minute) {
+	sample := &h.samples[i]
+	readings := grid.HouseReadings{Meter: meter + sample.Home, Home: sample.Home, Start: from, Interval: Quarter}
+	for m := from; m < until; m += Quarter {
+		readings.Load = append(readings.Load, 500+protocol.Watts(m%97))
+	}
+	take := func(r *grid.HouseReadings, believed iter.Seq[intake.Interval]) {
+		h.book.TakeHouseMeter("F", r, believed)
+	}
+	billing.AddAndShare(h.now, &grid.Street{Meters: []grid.HouseReadings{readings}}, intake.Site{Rating: 50_000}, new(intake.Refusals), take)
+	sample.Houses, sample.HousesRead = billing, max(sample.HousesRead, until)
+}
+
+func TestAFewOfAStreetsMetersDoNotEndTheWaitForTheRest(t *testing.T) {
+	h, billing := withHoldout(), new(intake.Billing)
+	for i := range h.samples {
+		h.samples[i].Transformer, h.samples[i].HousesRead = h.samples[0].Transformer, end+Recovery+60
+	}
+	h.runUntil(end + Recovery - 1)
+	h.readSteady(billing, 0, "m", start-beside, end+beside)
+	if h.runUntil(h.now + 10); h.settlements()[0].Final {
+		t.Error("the rows are final with the readings of one home")
+	}
+	h.readFrom(start-beside, end+beside, Quarter)
+	if h.runUntil(h.now + 2); !h.settlements()[0].Final {
+		t.Error("the rows wait, though all has been read")
+	}
+}
+
+func TestRowsWaitForAHomesSecondMeterButNotForOneThatWasReplaced(t *testing.T) {
+	const before = start - Lead - 60
+	for _, replaced := range []bool{false, true} {
+		h, billing := withHoldout(), new(intake.Billing)
+		read := func(meter string, from, until protocol.Minute) {
+			for i := range h.samples {
+				h.readSteady(billing, i, meter, from, until)
+			}
+		}
+		h.runUntil(end + Recovery - 1)
+		if read("heat", before-240, before); !replaced {
+			read("house", before-240, before)
+		}
+		read("house", before, end+beside)
+		if h.runUntil(h.now + 10); h.settlements()[0].Final != replaced {
+			t.Errorf("with the old meter replaced: %t, the rows are final: %t", replaced, !replaced)
+		}
+		read("heat", before, end+beside)
+		if h.runUntil(h.now + 2); !h.settlements()[0].Final {
+			t.Error("the rows wait, though all has been read")
+		}
 	}
 }

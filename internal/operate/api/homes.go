@@ -132,7 +132,7 @@ func (s *service) story(ctx context.Context, in *storyInput) (schema.Story, erro
 		query.NeededFrom = from.AddDate(0, 0, -2) // for the plans that its first lines are about
 	}
 	err = s.backend.Record(ctx, query, func(entry schema.Entry) error {
-		if !givesAway(entry, withheld) {
+		if !givesHomeAway(entry, withheld) {
 			entries = append(entries, entry)
 		}
 		return nil

@@ -26,6 +26,11 @@ func (s *service) routeOutstanding() {
 			if err := atMostOne("event, home and transformer", in.Event != 0, in.Home != "", in.Transformer != ""); err != nil {
 				return schema.Outstanding{}, err
 			}
+			if in.Home != "" {
+				if err := s.mayCountAt(ctx, in.Home); err != nil {
+					return schema.Outstanding{}, err
+				}
+			}
 			return s.backend.Outstanding(ctx, *in)
 		})
 }

@@ -83,6 +83,28 @@ func givesAway(entry schema.Entry, events []protocol.EventID) bool {
 	return entry.Action == nil && story.KindOf(entry) != "override" && slices.ContainsFunc(entry.Events, func(id protocol.EventID) bool { return slices.Contains(events, id) })
 }
 
+// givesHomeAway is givesAway for one home's record, which has an event's own actions only if the home served it.
+func givesHomeAway(entry schema.Entry, events []protocol.EventID) bool {
+	if entry.Home == "" {
+		entry.Action = nil
+	}
+	return givesAway(entry, events)
+}
+
+// mayCountAt refuses a count of what has yet to reach one home, if that would show whether it has a plan. A zero would say that nothing has.
+func (s *service) mayCountAt(ctx context.Context, id string) error {
+	events, err := s.withheld(ctx)
+	if err != nil || len(events) == 0 || operatorOf(ctx).Role == schema.RoleAgent {
+		return err
+	}
+	if home, failure := s.backend.Home(ctx, id); failure == nil {
+		if events, err = s.withheldAt(ctx, home.Transformer, home.Feeder); err != nil || len(events) == 0 {
+			return err
+		}
+	}
+	return schema.Errorf(schema.Forbidden, "what has yet to reach one home is shown only to operators and agents until a cut with a holdout has ended; ask for its transformer or the event")
+}
+
 // readRecord is selectRecord, with the names that the caller may have. One home's record leaves those entries out.
 func (s *service) readRecord(ctx context.Context, read recordReader, query schema.RecordQuery, yield func(schema.Entry) error) error {
 	events, err := s.withheld(ctx)
@@ -90,10 +112,10 @@ func (s *service) readRecord(ctx context.Context, read recordReader, query schem
 		return err
 	}
 	return selectRecord(ctx, read, query, func(entry schema.Entry) error {
+		if query.Home != "" && givesHomeAway(entry, events) {
+			return nil
+		}
 		if givesAway(entry, events) {
-			if query.Home != "" {
-				return nil
-			}
 			entry.Transformer, entry.Home, entry.Device, entry.Figures = query.Transformer, "", "", nil
 		}
 		return yield(entry)

@@ -101,3 +101,30 @@ func TestAViewerCannotLookUpWhetherOneHomeIsHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewerCannotTellWhetherOneHomeServesFromItsActionsOrCounts(t *testing.T) {
+	r := newRig(t)
+	r.record = []schema.Entry{{Kind: schema.EntryAction, At: evening.Start, Events: []protocol.EventID{1}, Action: &schema.Action{Operator: "the-caller", Verb: schema.VerbCall}}}
+	for _, r.holdingOut = range [][]protocol.EventID{{1}, nil} {
+		for _, role := range []schema.Role{schema.RoleViewer, schema.RoleBilling, schema.RoleOperator} {
+			secret := r.holdingOut != nil && role != schema.RoleOperator
+			for path, want := range map[string]struct {
+				text  string
+				shown bool
+			}{
+				"record?home=home&kind=all": {"the-caller", !secret},
+				"record?event=1&kind=all":   {"the-caller", true},
+				"outstanding?home=home":     {"reachable", !secret},
+				"outstanding?event=1":       {"reachable", true},
+			} {
+				if _, got := r.send("GET /v1/"+path, role, ""); strings.Contains(got, want.text) != want.shown {
+					t.Errorf("while %v hold out, %s gets for %s:\n%s", r.holdingOut, role, path, got)
+				}
+			}
+		}
+	}
+}
+
+func (b *backend) Outstanding(context.Context, schema.OutstandingQuery) (schema.Outstanding, error) {
+	return schema.Outstanding{Reachable: 1}, nil
+}
