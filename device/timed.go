@@ -108,10 +108,12 @@ func (t *Timed) Receive(timer protocol.Millis, d *protocol.Downlink) (reportNow 
 	}
 	reportNow = t.Follower.Receive(timer, &rest) || reportNow
 	reportNow = t.hear(timer, d) || reportNow
+	known := t.newestKnown()
 	if t.early != nil && t.clock.settled() {
 		t.take(timer, t.early)
 		t.early = nil
 	}
+	t.allowForStandby(timer, t.newestKnown() > known)
 	t.catchUp(timer)
 	return t.judge(timer) || reportNow
 }

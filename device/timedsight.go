@@ -103,6 +103,23 @@ func (t *Timed) undoesDismissal(timer protocol.Millis, e Entry) bool {
 		slices.ContainsFunc(t.memory.Sight.Holds, func(s Sighted) bool { return s.GoneAt != 0 && s.plain() && e.Hold.From < s.Hold.Until })
 }
 
+// absence is the first view without a hold, if that came before the time was known. Replaced is as in Sighted.
+type absence struct {
+	timer    protocol.Millis
+	replaced bool
+}
+
+// keepAbsences notes the holds that the view lacks. They may have reached their own ends by the time that it can be compared.
+func (t *Timed) keepAbsences(timer protocol.Millis) {
+	absences := map[string]absence{}
+	for _, s := range t.memory.Sight.Holds {
+		if s.Ref != "" && !slices.ContainsFunc(t.view.Entries, func(e Entry) bool { return s.is(e, 0) }) {
+			absences[s.Ref] = cmp.Or(t.absences[s.Ref], absence{timer, t.view.hasNewer(s.Version)})
+		}
+	}
+	t.absences = absences
+}
+
 // compare sets the view against what was seen before. It reports whether to send a report now.
 func (t *Timed) compare(timer protocol.Millis) (reportNow bool) {
 	_, at := t.clock.bounds(timer)
@@ -130,6 +147,10 @@ func (t *Timed) compare(timer protocol.Millis) (reportNow bool) {
 		}
 		if s.GoneAt == 0 {
 			s.GoneAt, s.Replaced, s.Sudden = at, v.hasNewer(s.Version), timer < t.suddenUntil && !s.Outdated
+			if first, found := t.absences[s.Ref]; found {
+				_, s.GoneAt = t.clock.bounds(first.timer)
+				s.Replaced = first.replaced
+			}
 			if t.explained(s) {
 				continue
 			}
@@ -137,7 +158,7 @@ func (t *Timed) compare(timer protocol.Millis) (reportNow bool) {
 		}
 		holds = append(holds, s)
 	}
-	t.compared, t.suddenUntil = true, v.Asked+overlap
+	t.compared, t.suddenUntil, t.absences = true, v.Asked+overlap, nil
 	t.sight(holds, v.Thermostat)
 	return t.judge(timer) || reportNow
 }

@@ -69,6 +69,8 @@ type watch struct {
 	removals []removal
 	// missingSince is the timer at which a hold was last found gone, and untoldSince that of the last override that had no time.
 	missingSince, untoldSince protocol.Millis
+	// absences wait for the time, by the maker's name for each hold.
+	absences map[string]absence
 	// suddenUntil is the timer until which no bridge can remove a hold of the last view on account of one that has landed since.
 	suddenUntil protocol.Millis
 	// crowdedSince is when the first was taken of the views that have shown an older hold beside that of version crowdedBy. That is zero if the last did not.
@@ -120,6 +122,9 @@ func (t *Timed) See(timer protocol.Millis, v View) (reportNow bool) {
 	}
 	for _, d := range v.Dismissed {
 		reportNow = t.overrideHold(timer, d.Entry, d.At) || reportNow
+	}
+	if !t.clock.settled() && !v.Unsure {
+		t.keepAbsences(timer)
 	}
 	if !t.clock.settled() || t.memory.Lost || v.Unsure {
 		return reportNow
@@ -291,11 +296,18 @@ func (t *Timed) ends() (first, last protocol.Minute) {
 	return first, last
 }
 
+// calledOff reports whether a cloud that confirms every change has confirmed the take-back of the only hold, well before its start.
+// That is answered at once. Until then a standby has only the booking to go by, and would hold the room.
+func (t *Timed) calledOff(at protocol.Instant) bool {
+	w := &t.memory.Writing
+	return t.view.Tells && w.TookBack && w.LastEnd == 0 && !w.Missed && !w.Shared && at.Add(settleTime).Minute() < t.Hold().From-protocol.EarlyRise
+}
+
 // settledAt returns when a view like the last would settle the answer. An answer frees the restart of every other hold,
 // so it waits until no write can land, and until any restart that may have begun is over.
 func (t *Timed) settledAt(at protocol.Instant, taken bool) (due protocol.Instant) {
 	w := &t.memory.Writing
-	if w.Contested {
+	if w.Contested && (!taken || !t.calledOff(at)) {
 		due = w.Arrived.Add(settleTime)
 	}
 	if !taken && followable(w.Plan) {

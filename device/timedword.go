@@ -16,6 +16,8 @@ type word struct {
 	heard   bool
 	askedAt protocol.Millis
 	awaited protocol.Version
+	// abreast says that every plan which was issued before the boot is known.
+	abreast bool
 	// rivalUntil is the timer until which another bridge is taken to be running.
 	rivalUntil protocol.Millis
 }
@@ -105,6 +107,19 @@ func (t *Timed) numberFrom(timer protocol.Millis, a *protocol.Acknowledged) {
 		}
 	}
 	t.save()
+}
+
+// allowForStandby takes a take-back that was open at the boot, or any plan that was issued before it, as one that a standby may have acted on.
+// A memory that is the bridge's own does not show whether another ran meanwhile.
+func (t *Timed) allowForStandby(timer protocol.Millis, newPlan bool) {
+	if t.abreast || !t.clock.settled() {
+		return
+	}
+	t.abreast = t.heard && t.awaited <= t.newestKnown()
+	if s := &t.memory.Sight; len(s.Holds) > 0 && (newPlan || t.memory.Writing.Frees) {
+		s.SharedUntil = t.clock.now(timer).Add(settleTime)
+		t.mark(func(s *Sighted) { s.Shared = true })
+	}
 }
 
 // catchUp ends the doubt of a copied memory, once it has every plan that an earlier bridge can have acted on.

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/bridge/account"
 	"northmere.example/rebound/internal/bridge/driver"
@@ -87,7 +89,7 @@ func (b *Bridge) openAccount(folder Folder) (_ *running, err error) {
 		name: name, thermostats: settings.Thermostats, grants: make([]atomic.Pointer[relay.Grant], count), inbox: inbox{most: 1000 + 4*count},
 		log: b.config.Log.With("account", name), clock: b.config.Clock, started: time.Now(), complainedAt: map[protocol.Fault]time.Time{},
 	}
-	if r.store, err = openStore(folder.path("store"), r.log); err != nil {
+	if r.store, err = openStore(vfs.Default, folder.path("store"), r.log); err != nil {
 		return nil, err
 	}
 	config := account.Config{Epoch: protocol.Instant(r.clock.Scaled(time.Second)) * protocol.InstantOf(r.started) / 1000, Send: r.send, Members: make([]account.Member, count)}

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"northmere.example/rebound/device"
@@ -42,10 +43,9 @@ const paceKey, aheadKey = "\x00pace", "\x00ahead"
 var errLocked = errors.New("another bridge is running")
 
 // openStore fails only with errLocked.
-func openStore(dir string, log *slog.Logger) (*store, error) {
+func openStore(disk vfs.FS, dir string, log *slog.Logger) (*store, error) {
 	s := &store{dir: dir, log: log, copied: true}
-	// Older formats take damage in the middle of the write-ahead log for its end.
-	db, err := pebble.Open(dir, &pebble.Options{Logger: s, FormatMajorVersion: pebble.FormatTableFormatV6})
+	db, err := s.openDatabase(disk)
 	if errors.Is(err, syscall.EAGAIN) {
 		return nil, fmt.Errorf("%w from %s", errLocked, dir)
 	} else if err != nil {
@@ -62,6 +62,30 @@ func openStore(dir string, log *slog.Logger) (*store, error) {
 		s.copied = false
 	}
 	return s, nil
+}
+
+// openDatabase gives up at the first error in the background. The database would try again without end, as on a full disk.
+func (s *store) openDatabase(disk vfs.FS) (*pebble.DB, error) {
+	var db *pebble.DB
+	var decided atomic.Bool
+	outcome := make(chan error)
+	listener := &pebble.EventListener{BackgroundError: func(err error) {
+		if decided.CompareAndSwap(false, true) {
+			outcome <- err
+			select {} // nothing else stops it, and it keeps the folder locked
+		}
+		s.Errorf("background error: %s", err)
+	}}
+	go func() {
+		// Older formats take damage in the middle of the write-ahead log for its end.
+		opened, err := pebble.Open(s.dir, &pebble.Options{FS: disk, Logger: s, EventListener: listener, FormatMajorVersion: pebble.FormatTableFormatV6})
+		if decided.CompareAndSwap(false, true) {
+			db = opened
+			outcome <- err
+		}
+	}()
+	err := <-outcome
+	return db, err
 }
 
 func (s *store) seal() string {

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -8,8 +9,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/bridge/vtn"
@@ -18,7 +22,7 @@ import (
 
 func opened(t *testing.T, dir string) *store {
 	t.Helper()
-	s, err := openStore(dir, slog.New(slog.DiscardHandler))
+	s, err := openStore(vfs.Default, dir, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -65,6 +69,28 @@ func TestADamagedStoreOrMemoryStopsNothing(t *testing.T) {
 	s = opened(t, dir)
 	if _, found := s.load("sound"); found || !s.copied || (memoryOf{s, "sound"}).Save(new(device.Memory)) != nil || s.commit() == nil || s.close() != nil {
 		t.Errorf("a damaged store finds a memory (%t), or does not say that it has failed: %v", found, s.commit())
+	}
+}
+
+// fullDisk has no room for a table.
+type fullDisk struct{ vfs.FS }
+
+func (d fullDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, ".sst") {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(name, category)
+}
+
+func TestAStoreOnAFullDiskIsGivenUpAtTheStart(t *testing.T) {
+	dir := t.TempDir()
+	s := opened(t, dir)
+	if err := errors.Join(s.commit(), s.close()); err != nil {
+		t.Fatal(err)
+	}
+	s, err := openStore(fullDisk{vfs.Default}, dir, slog.New(slog.DiscardHandler))
+	if err != nil || !s.copied || !errors.Is(s.commit(), syscall.ENOSPC) || s.close() != nil {
+		t.Errorf("it opens as %+v, with %v", s, err)
 	}
 }
 

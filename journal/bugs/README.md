@@ -57,6 +57,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
 - [After a short outage in a recovery, homes warm late](outage_in_recovery_keeps_homes_cold.md)
+- [On a tight street, an override leaves the home's other timed thermostat held for hours](overrides_leave_second_thermostats_held.md)
 - [A part of a run whose machine's clock is fast is judged to adopt a plan late](part_on_fast_clock_judged_late.md)
 - [A series' first peak can get less when it is moved, or cancelled and called again](peak_called_again_can_get_less.md)
 - [Pickup schedules free cars into an overload](pickup_frees_cars_into_overload.md)
@@ -67,16 +68,19 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
 - [After a restore, a raise is admitted for more than is given](raise_after_restore_counts_waiting_feeder.md)
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
+- [An ecobee bridge that restarts while the servers are down loses the overrides that it sees](restart_without_servers_drops_overrides.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
 - [A disk that is rolled back across the authority's rotation never catches up](rotation_strands_rolled_back_server.md)
 - [A cut that was scaled down still aims at its ask](scaled_down_cut_aims_at_its_ask.md)
 - [Days with two peaks, and two other scenarios, fail guards](second_peak_misses_its_guards.md)
+- [A second round of unforced releases overloads a street of timed holds](second_round_of_releases_overloads_street.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
 - [Minutes that a stand-in measures stay wrongly paid after the models return](stand_in_underpays_cut.md)
+- [An OpenADR standby can hold homes again for an event that was cancelled](standby_holds_cancelled_homes.md)
 - [With whole-degree thermostats, a steered cut is misreported](steered_cut_of_coarse_inverters_misreported.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
 - [With strips in every home, a report is slightly high](strips_report_is_slightly_high.md)
@@ -431,6 +435,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An extension booked half as much again as the target](extension_passes_lowered_target.md)
 - [An extension's dry run left out a recovery in its scope](extensions_dry_run_ignores_recovery.md)
 - [A winter in °F was read as °C](fahrenheit_winter_is_read_as_celsius.md)
+- [Going back from a standby made up an override in every home](failback_blames_residents.md)
+- [After going back from a standby, no OpenADR change was accepted](failback_keeps_medical_hold.md)
 - [A backup that could not be saved counted as taken](failed_backup_counts_as_taken.md)
 - [A restore that filled its disk could not be tried again](failed_restore_blocks_retry.md)
 - [A failed search is shown as no match](failed_search_shown_as_no_match.md)
@@ -528,6 +534,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a cancel, batteries with nothing to refill kept a neighbour's hold in place](full_batteries_keep_uncut_home_held.md)
 - [The hub began one session after another for a full car](full_car_gets_sessions_without_end.md)
 - [A cluster of 15 could not replace a disk](full_cluster_cannot_replace_disk.md)
+- [A bridge that started on a full disk hung](full_disk_hangs_bridge_at_start.md)
 - [Keeping fewer backups did not free a full volume](full_shelf_ignores_lower_keep.md)
 - [A store with no room for a plan raised no fault](full_storage_raises_no_fault.md)
 - [A silent inverter under a part cap was booked as off](gap_takes_part_cap_for_hold.md)
@@ -1095,6 +1102,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A restart after moved ends blamed the residents](restart_after_moved_ends_blames_residents.md)
 - [A restart makes the dispatcher forget a dead hub](restart_forgets_dead_hub.md)
 - [A hub that restarted in a change of units lost the resident's setting](restart_in_change_of_units_loses_setting.md)
+- [A restart of an OpenADR bridge forgot the week's lowest setpoints](restart_forgets_lowest_setpoint.md)
 - [A hub's restart puts a car's deadline off](restart_puts_off_cars_deadline.md)
 - [A compressor started just before a cut was counted for a whole step of it](restart_raises_false_shortfall.md)
 - [A restart ran the morning's warm-up again, inside the cut](restart_replays_mornings_warm_up.md)
@@ -1294,6 +1302,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A stale running state hides a heater's draw](stale_idle_hides_heaters_draw.md)
 - [With OpenADR, a bridge that runs from a stale copy cancels newer holds](stale_openadr_bridge_cancels_holds.md)
 - [Registers that stood still hid the peak](stale_registers_hide_the_peak.md)
+- [One urgent removal from a stale OpenADR bridge cancelled every hold that it did not know](stale_removal_cancels_all_holds.md)
 - [A bridge's old state leaves a hold for good](stale_schedule_leaves_hold_for_good.md)
 - [An export that the client had given up on could pass for a whole one](stalled_export_passes_for_whole.md)
 - [A hub that stalls loses the limit of a Fronius battery's owner](stalled_fronius_loses_owners_limit.md)

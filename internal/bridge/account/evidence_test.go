@@ -59,6 +59,13 @@ func TestNoOverrideIsMadeUpFromWhatABridgeDid(t *testing.T) {
 			r.stop(1)
 			r.bridges[0].stores, r.bridges[0].copied = old, true
 		},
+		"a take-back by a standby that stopped before it answered": func(r *rig, h *home) {
+			own := slices.Clone(r.bridges[0].stores)
+			r.release(0)
+			r.run(minutes(2))
+			r.stop(1)
+			r.bridges[0].stores = own
+		},
 		"a copy from before a release": func(r *rig, h *home) {
 			old := slices.Clone(r.bridges[0].stores)
 			r.release(0)
@@ -84,6 +91,20 @@ func TestAnOverrideIsRecordedOnceWhateverStoresAreLost(t *testing.T) {
 		r.dismiss(h)
 		if r.run(minutes(5)); h.overrides != 1 {
 			t.Fatalf("%d are recorded", h.overrides)
+		}
+	}
+}
+
+func TestAnOverrideThatIsSeenBeforeTheTimeIsKnownIsRecorded(t *testing.T) {
+	for _, dismissals := range []int{0, 1} {
+		r, h := withOneHold(t, 8)
+		r.stop(1)
+		r.bridges[0].cutOffUntil = (h.entries[0].Hold.Until + 10).Start()
+		if r.run(minutes(10)); dismissals > 0 {
+			r.dismiss(h)
+		}
+		if r.run(r.bridges[0].cutOffUntil.Sub(r.now) + minutes(10)); h.overrides != dismissals {
+			t.Errorf("%d of %d are recorded: %s", h.overrides, dismissals, h)
 		}
 	}
 }

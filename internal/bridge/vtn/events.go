@@ -31,7 +31,7 @@ type state struct {
 	Events map[string][]*event `json:"events"`
 	// Told has, by resource, the holds that have lately been distributed.
 	Told map[string][]protocol.Hold `json:"told"`
-	// Lowest is by resource too. It is stored with the next change of anything else.
+	// Lowest is by resource too. It is stored within lowestWait of a change.
 	Lowest map[string]lowest `json:"lowest"`
 
 	// receivedAt is the time of the last distribution that the client is known to have received.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"text/template"
 	"time"
@@ -98,10 +99,11 @@ type reply struct {
 
 // OpenADR's codes.
 const (
-	codeOK          = 200
-	codeNotAllowed  = 451
-	codeUnsupported = 453
-	codeNotKnown    = 463
+	codeOK            = 200
+	codeOutOfSequence = 450
+	codeNotAllowed    = 451
+	codeUnsupported   = 453
+	codeNotKnown      = 463
 )
 
 // ServeHTTP answers one of the client's messages.
@@ -147,7 +149,7 @@ func (s *Server) take(m *message, unreadable error) (*reply, int, error) {
 	if s.register(m, answer) {
 		s.converse(m, answer, now)
 	}
-	if answer.stores {
+	if answer.stores || s.lowered && now.Sub(s.savedAt) >= lowestWait {
 		s.save()
 	}
 	return answer, 0, nil
@@ -196,7 +198,7 @@ func (s *Server) converse(m *message, answer *reply, now protocol.Instant) {
 	switch m.XMLName.Local {
 	case "oadrPoll":
 		switch news, urgent := s.state.news(now, s.distributedAt); {
-		case news && s.mayDistribute(now), urgent && now.Sub(s.doubtedAt) >= urgentWait:
+		case news && s.mayDistribute(now), urgent && !s.state.Stale && now.Sub(s.doubtedAt) >= urgentWait:
 			distribute()
 		case len(s.state.Wanted) > 0:
 			answer.name, answer.Reports = "oadrCreateReport", s.state.Wanted
@@ -268,6 +270,7 @@ func (s *Server) takeOpinion(o opinion, madeAt, now protocol.Instant) {
 	case succeeded && o.is("optOut"):
 		// An answer has no time, and may have been kept through an outage.
 		e.optOut(cmp.Or(madeAt, min(now, e.Latest.Start()-1)))
+	case code == strconv.Itoa(codeOutOfSequence) && e.overtake(o.Number, s.doubtedAt, now): // if it is unanswered, it is sent again
 	case strings.HasPrefix(code, "4") && s.state.refuse(resource, e, o.Number, now) && listed:
 		s.resources[position].refusal = fmt.Errorf("the client answered event %s with the code %.10q", e.ID, code)
 	}

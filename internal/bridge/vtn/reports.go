@@ -27,6 +27,8 @@ const (
 	keptReadings = 6
 	// usualInterval is the one that is asked for.
 	usualInterval = 5 * protocol.OneMinute
+	// lowestWait lets the lowest setpoints of many reports share one write to the disk.
+	lowestWait = protocol.OneMinute
 )
 
 // point reports false unless an rID is a quantity of one of the account's resources.
@@ -131,9 +133,9 @@ func (s *Server) takeReports(reports []report, now protocol.Instant) {
 	}
 	for position := range touched {
 		r, id := &s.resources[position], s.config.Resources[position]
-		before := r.setpointAt
+		before, low := r.setpointAt, s.state.Lowest[id]
 		if r.takePartial(needed|s.state.Asked[id], now, func(x *span) { s.state.Lowest[id] = s.state.Lowest[id].with(x.until, r.setpoint) }); r.setpointAt != before {
-			s.firstReadAt = cmp.Or(s.firstReadAt, now)
+			s.firstReadAt, s.lowered = cmp.Or(s.firstReadAt, now), s.lowered || s.state.Lowest[id] != low
 		}
 		r.revision++
 	}

@@ -17,7 +17,7 @@ import (
 const (
 	// lastWordWait is how long the dispatcher's last word is followed by none before the rest are taken to be no devices of its own.
 	lastWordWait = protocol.OneMinute
-	// urgentWait is how long a removal for a resident's sake waits for an inquiry.
+	// urgentWait is how long a removal for a resident's sake waits for an inquiry. A stale state waits it out, since what it lacks would be cancelled.
 	urgentWait = 2 * lastWordWait
 )
 
@@ -108,11 +108,24 @@ func (s *state) behind(resource string, a protocol.Acknowledged, now protocol.In
 	})
 }
 
+// leap returns the seconds since 2020. No modification that another server has made by then is as high.
+func leap(at protocol.Instant) uint32 {
+	const epoch = 1_577_836_800
+	return uint32(max(int64(at)/int64(protocol.Second)-epoch, 0))
+}
+
+// overtake renumbers an event that the client has refused, if another server may have numbered it higher before doubtedAt. It reports whether it did.
+func (e *event) overtake(number uint32, doubtedAt, now protocol.Instant) bool {
+	if e.Gone || !e.current(number) || e.Told.Number >= leap(doubtedAt) {
+		return false
+	}
+	e.Told.Number, e.First = leap(now), leap(now)
+	return true
+}
+
 // rebuild gives a resource the hold that is booked, whatever the client may have been told. Distributing that restarts no room that the ledger does not charge.
 func (s *state) rebuild(resource string, a protocol.Acknowledged, now protocol.Instant) {
-	// No modification that another server made is as high as the seconds since 2020.
-	const epoch = 1_577_836_800
-	t := terms{Number: uint32(max(int64(now)/int64(protocol.Second)-epoch, 0)), At: now, Version: a.BookedIn, Hold: a.Booked}
+	t := terms{Number: leap(now), At: now, Version: a.BookedIn, Hold: a.Booked}
 	if a.Issued == 0 { // servers of version 0.8 tell only what was acknowledged
 		t.Version, t.Hold = a.Version, a.Hold
 	}

@@ -78,6 +78,9 @@ type Server struct {
 	askedAgain  bool
 	// unsaved is why the state could not last be stored, or nil.
 	unsaved error
+	// savedAt is when that was last tried, and lowered says that a lowest setpoint has changed since.
+	savedAt protocol.Instant
+	lowered bool
 	inquiry
 }
 
@@ -116,6 +119,7 @@ func New(config Config) (*Server, error) {
 // save stores the state. The client is served even if it cannot be, since a hold may have to be taken away.
 func (s *Server) save() {
 	failed := s.unsaved != nil
+	s.savedAt, s.lowered = s.heardAt, false
 	if s.unsaved = durable.WriteTwice(s.config.StatePath, &s.state); s.unsaved != nil {
 		_ = os.Remove(s.config.StatePath) // what is left must not pass for current, and the dispatcher's word shows that too
 	}

@@ -30,6 +30,7 @@ import (
 	"northmere.example/rebound/internal/bridge/account"
 	"northmere.example/rebound/internal/bridge/driver"
 	"northmere.example/rebound/internal/bridge/vtn"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/protocol"
 )
 
@@ -353,7 +354,7 @@ func TestAWeeksLowestSetpointStandsForTheSchedule(t *testing.T) {
 	m.pass(5 * protocol.OneMinute)
 	m.readAt("20", "13")
 	for _, want := range []protocol.CentiC{1300, 1300, 1300, 1300, 1300, 1300, 1300, 2100} {
-		m.send("oadrCreatedReport", "", "oadrResponse") // any change stores it
+		m.wait(1)
 		m.pass(24 * protocol.Hour)
 		m.restart()
 		if m.read("21"); m.look()[0].View.Lowest != want {
@@ -432,6 +433,54 @@ func TestAHoldIsTakenAwayWithNoAnswerNoReadingAndNoDispatcher(t *testing.T) {
 	m.remove(0)
 	if e := m.send("oadrPoll", "", "oadrDistributeEvent").Events; len(e) != 1 || e[0].Status != "cancelled" {
 		t.Errorf("it sends %+v", e)
+	}
+}
+
+func TestAnUrgentRemovalFromACopyCancelsNoOtherHold(t *testing.T) {
+	m := newMaker(t)
+	m.hold(1, 100)
+	m.config.Copied = true
+	m.reopen()
+	m.read("21")
+	m.Vouch(0, m.acknowledged)
+	m.wait(5)
+	m.remove(0)
+	m.send("oadrPoll", "", "oadrResponse")
+	m.Vouch(1, protocol.Acknowledged{Version: 1, Hold: protocol.Hold{From: begins + 20, Until: begins + 50, Offset: 150}})
+	m.expectEvents("once every booking is known", "cancelled PT90M", "far PT30M")
+}
+
+func TestAStandbyStillHoldsARoomWhoseTakeBackIsUnanswered(t *testing.T) {
+	m := newMaker(t)
+	m.hold(1, 100)
+	word := m.acknowledged
+	m.hold(2, 0)
+	word.Issued, word.Offered, word.Booked, word.BookedIn = 2, 2, word.Hold, 1
+	m.acknowledged, m.config.Copied = word, true
+	m.wait(15)
+	m.restart()
+	sent := m.send("oadrRequestEvent", "", "oadrDistributeEvent").Events
+	knownbug.Expect(t, "standby_holds_cancelled_homes", len(sent) == 1 && sent[0].Status == "active", "the client is sent %+v", sent)
+}
+
+func TestAChangeAfterAStandbyOvertakesItsNumbers(t *testing.T) {
+	for want, change := range map[string]func(*maker){"cancelled PT90M": func(m *maker) { m.remove(0) }, "far PT50M": func(m *maker) { m.write(2, 60) }} {
+		m := newMaker(t)
+		m.hold(1, 100)
+		own := m.config
+		m.config.StatePath, m.config.Copied = own.StatePath+".copy", true
+		must(0, os.WriteFile(m.config.StatePath, must(os.ReadFile(own.StatePath)), 0o600))
+		m.restart()
+		had := m.expectEvents("from the standby", "far PT90M").Events[0]
+		m.wait(1)
+		m.config = own
+		m.restart()
+		change(m)
+		m.respond(had.ID, m.send("oadrPoll", "", "oadrDistributeEvent").Events[0].Number, 450, "optIn")
+		m.wait(1)
+		if e := m.send("oadrPoll", "", "oadrDistributeEvent").Events[0]; e.Number <= had.Number || e.Status+" "+e.Duration != want {
+			t.Errorf("the client has %+v, and is sent %+v", had, e)
+		}
 	}
 }
 
