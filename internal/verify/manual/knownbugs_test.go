@@ -16,6 +16,7 @@ var unexpected = map[string]string{
 	"half_delivered_gives_less.md":                 heldToRecord,
 	"home_leaving_stand_in_loses_model.md":         "it was found by reading, and no test has been written",
 	"late_recoveries.md":                           heldToRecord,
+	"night_58_overloads_after_two_outages.md":      "it shows in one of the drawn nights, which are judged by their rates",
 	"raise_after_restore_counts_waiting_feeder.md": "it was seen with real processes, and no test has been written",
 	"rotation_strands_rolled_back_server.md":       "it was seen with real processes, and no test has been written",
 	"second_peak_misses_its_guards.md":             heldToRecord,
