@@ -53,6 +53,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A lowered ask keeps every home](lowered_ask_keeps_every_home.md)
 - [After an upgrade from 982751f3, a feeder's provisional rows can add up to a few watt-hours too much](moved_homes_provisional_rows_add_up_high.md)
 - [In its first hours, a fleet of relays gives a tenth less than is reported](new_relays_overstate_their_cut.md)
+- [A protected night with two outages overloads a tenth of its transformers](night_58_overloads_after_two_outages.md)
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
@@ -1101,8 +1102,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A respelt feeder lost its rating](respelt_feeder_loses_rating.md)
 - [A restart after moved ends blamed the residents](restart_after_moved_ends_blames_residents.md)
 - [A restart makes the dispatcher forget a dead hub](restart_forgets_dead_hub.md)
-- [A hub that restarted in a change of units lost the resident's setting](restart_in_change_of_units_loses_setting.md)
 - [A restart of an OpenADR bridge forgot the week's lowest setpoints](restart_forgets_lowest_setpoint.md)
+- [A hub that restarted in a change of units lost the resident's setting](restart_in_change_of_units_loses_setting.md)
 - [A hub's restart puts a car's deadline off](restart_puts_off_cars_deadline.md)
 - [A compressor started just before a cut was counted for a whole step of it](restart_raises_false_shortfall.md)
 - [A restart ran the morning's warm-up again, inside the cut](restart_replays_mornings_warm_up.md)
