@@ -236,7 +236,7 @@ func TestAHomeOnTheWrongTransformerIsNotTakenToBurnGas(t *testing.T) {
 	w := newWitnessed(t, 1)
 	w.streetMeters, w.misplaced = true, true
 	for _, row := range w.settled() {
-		if (row.Home == "h0" || row.Home == "h3") && (row.RestsOn != schema.RestsOnClassMean || row.ReductionKWh+row.HeldKWh < 1) {
+		if (row.Home == "h0" || row.Home == "h3") && (row.RestsOn != schema.RestsOnClassMean || row.ReductionKWh < 1) {
 			t.Errorf("%+v", row)
 		}
 	}

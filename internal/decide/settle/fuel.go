@@ -22,7 +22,7 @@ func (s *sheet) undrawn(a *account) (relays []*entry, gas bool) {
 	return relays, len(relays) >= fewestInClass && float32(len(relays)) > mostMisplaced*heaters
 }
 
-// findGas reports whether relays here have burnt gas. If only a few may have, those are in doubt.
+// findGas reports whether relays here have burnt gas. A few whose draw no transformer has carried are taken to be behind other transformers.
 func (w *weighing) findGas() bool {
 	relays, gas := w.sheet.undrawn(w.account)
 	if gas {
@@ -30,7 +30,7 @@ func (w *weighing) findGas() bool {
 	}
 	for _, e := range relays {
 		r := *w.row(e, w.account.ID)
-		r.figures, r.fuelInDoubt, w.rows[e] = forecast.Unmeasured, true, &r
+		r.figures, w.rows[e] = forecast.Unmeasured, &r
 	}
 	return false
 }

@@ -54,11 +54,11 @@ func TestARowThatIsHeldForItsFuelStaysHeldWhenItsHeaterDrawsAgain(t *testing.T) 
 	h.wantHeldForFuel(t, 2, 5)
 }
 
-func TestAFewRelaysThatMayBeMisplacedOrOnGasAreHeld(t *testing.T) {
+func TestAFewRelaysThatNoTransformerCarriesHoldUpNoStatement(t *testing.T) {
 	h := newRelays()
 	h.runUntil(end + 60)
 	h.samples[0].Figures, h.samples[1].Figures = forecast.Undrawn, forecast.Undrawn
-	h.wantHeldForFuel(t, 2, 10)
+	h.wantHeldForFuel(t, 0, 12)
 }
 
 func TestAHeaterThatMayHaveComeBackFromGasIsHeld(t *testing.T) {
