@@ -7,3 +7,4 @@
 - **Fix:** Watts leap only between reports that are close together, and a total replaces them over any gap. A gap like the one before it is the device's pace, and no silence.
 - **Cost:** A device that reports seldom is never named `wild_power` for its leaps. It is paid by its total in any case.
 - **Test:** `TestSwitchesBetweenSeldomReportsAreNotWildWatts`, `TestWattsThatAreNotBelievedFollowATotalThatIsReportedSeldom` and `TestACoarseTotalThatIsReportedSeldomDoesNotStayAdrift` in internal/decide/intake
+- **Also:** The first fix changed how an ordinary device is read after a silence too. That took `TestInDeepColdMostOfWhatHomesGiveIsAdmitted` past its record, by one transformer on one deal, so those two rules now apply only at a slow pace. Two of that test's four deals overload 2 transformers of 60 without the fix as well, though its record says none.

@@ -69,7 +69,7 @@ func TestSwitchesBetweenSeldomReportsAreNotWildWatts(t *testing.T) {
 }
 
 func TestWattsThatAreNotBelievedFollowATotalThatIsReportedSeldom(t *testing.T) {
-	e := Energy{Power: 3000, watts: streak{share: 1, wild: true}}
+	e := Energy{Power: 3000, watts: streak{share: 1, wild: true}, pace: pace{gap: 4 * protocol.OneMinute}}
 	if e.Read(&protocol.Report{Power: 2000}, 4*protocol.OneMinute, Rating{Most: 3000}); e.Power != 0 {
 		t.Errorf("a total that stood still leaves %d W", e.Power)
 	}

@@ -153,10 +153,10 @@ func (e *Energy) Read(r *protocol.Report, during protocol.Millis, rating Rating)
 		e.watchLag(mean, counted, during, rating)
 		e.watchPauses(mean, rating.idle(), counted, during, counted >= 0 && counted <= LargestStep(rating.Most) && possible)
 	}
-	fine := counts && !e.totals.wild && e.Drawn.Step == 0 && e.Supplied.Step == 0 && during > 0
-	// A battery follows its home's load, which does leap about. So does any heater, between reports that are minutes apart.
+	fine := counts && !e.totals.wild && e.Drawn.Step == 0 && e.Supplied.Step == 0 && during > 0 && !silence
+	// A battery follows its home's load, which does leap about. So does any heater whose reports are always minutes apart.
 	brief := during <= longestStep
-	leaps := brief && !rating.Supplies && abs(float32(r.Power)-float32(was)) > rating.Most/4
+	leaps := (brief || silence) && !rating.Supplies && abs(float32(r.Power)-float32(was)) > rating.Most/4
 	const slack, rounding = 0.5, 2 // of the energy; watt-hours
 	claimed := (float32(r.Power) + float32(was)) / 2 * hours(during)
 	disagrees := brief && fine && counted != 0 && abs(counted-claimed) > slack*abs(counted)+rounding
