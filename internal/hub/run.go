@@ -24,7 +24,7 @@ import (
 var ErrRunning = errors.New("a hub is already running there")
 
 // lock keeps two hubs from driving the same devices, each taking the other's orders for a resident's.
-func (d Dir) lock() (*os.File, error) {
+func (d Dir) lock() (unlock func(), _ error) {
 	file, err := os.OpenFile(d.path("lock"), os.O_CREATE|os.O_RDONLY, 0o600) // the card may have gone read-only
 	if err != nil {
 		return nil, err
@@ -33,7 +33,11 @@ func (d Dir) lock() (*os.File, error) {
 		file.Close()
 		return nil, fmt.Errorf("%s: %w", d, ErrRunning)
 	}
-	return file, nil
+	return func() {
+		// Closing is not enough while a child process that is being started has a copy of the file.
+		_ = unix.Flock(int(file.Fd()), unix.LOCK_UN)
+		file.Close()
+	}, nil
 }
 
 // Run drives the paired devices until ctx ends, and then gives each back to its resident. It takes up new settings as they are saved.
@@ -42,11 +46,11 @@ func Run(ctx context.Context, dir Dir, machine Machine, log *slog.Logger) error 
 	if err != nil {
 		return err
 	}
-	lock, err := dir.lock()
+	unlock, err := dir.lock()
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer unlock()
 	var present atomic.Pointer[shift]
 	switch server, err := serve(dir, &present); {
 	case err == nil:
@@ -174,9 +178,9 @@ func Unpair(ctx context.Context, dir Dir, id string) (givenBack bool, err error)
 	if i < 0 {
 		return false, fmt.Errorf("no device is paired as %q", id)
 	}
-	lock, err := dir.lock()
+	unlock, err := dir.lock()
 	if err == nil {
-		defer lock.Close()
+		defer unlock()
 		err = leaveAlone(dir, config, config.Devices[i])
 	}
 	if err != nil && !errors.Is(err, ErrRunning) {
@@ -186,7 +190,7 @@ func Unpair(ctx context.Context, dir Dir, id string) (givenBack bool, err error)
 	if err := dir.Save(&config); err != nil {
 		return false, err
 	}
-	for lock == nil && clock.Sleep(ctx, 200*time.Millisecond) {
+	for unlock == nil && clock.Sleep(ctx, 200*time.Millisecond) {
 		if all, _ := dir.Status(ctx); !slices.ContainsFunc(all, func(s Status) bool { return s.ID == id }) {
 			break
 		}

@@ -12,6 +12,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [A recovery can run for hours under a ceiling that is above the true peak](ceiling_above_the_true_peak.md)
+- [A call's ceiling and its lack of a holdout were shown nowhere](ceiling_and_no_holdout_not_shown.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
 - [A hub that dies in a cut ends a battery's lasting limit](dead_hub_erases_owners_limit.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
@@ -236,7 +237,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A car that waited for its own timer was paid in full](car_on_a_timer_is_paid.md)
 - [Under protection, cars left short after a night's cut and an outage](cars_leave_short_after_a_cut_and_an_outage.md)
 - [Cars that were left for last made a peak before their deadline](cars_left_for_last_make_a_peak.md)
-- [A call's ceiling and its lack of a holdout were shown nowhere](ceiling_and_no_holdout_not_shown.md)
 - [A call that its ceiling refused was told that homes would grow too cold](ceiling_refusal_blames_comfort.md)
 - [A call that its ceiling refused was told that the rest was promised](ceiling_refusal_blames_other_events.md)
 - [A Celsius thermostat in a Fahrenheit home was held too low](celsius_thermostat_in_fahrenheit_home.md)
@@ -589,6 +589,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Homes behind hubs got turns that they could not use](hub_homes_planned_as_firmware.md)
 - [A hub that was killed as it stopped counted nothing for its time off](hub_killed_as_it_stops_counts_nothing.md)
 - [A hub could leave a setpoint above the resident's](hub_leaves_setpoint_too_high.md)
+- [A hub's lock can outlive its run, in a program that starts others](hub_lock_outlives_its_run.md)
 - [A hub moved a resident's own setpoint](hub_moved_residents_setpoint.md)
 - [The hub restarts a session that a resident stopped](hub_restarts_session_that_resident_stopped.md)
 - [A hub kept the strips off below the floor](hub_withheld_strips_at_floor.md)

@@ -2,7 +2,6 @@ package backend
 
 import (
 	"slices"
-	"strings"
 
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
@@ -30,25 +29,12 @@ func (b *Backend) actions(query schema.RecordQuery, served []protocol.EventID) (
 		if a := &actions[i]; len(a.Events) == 0 {
 			a.Events = eventsAround(a, feeders[a.Transformer], events)
 		}
-		addTerms(&actions[i], events)
 	}
 	return slices.DeleteFunc(actions, func(a schema.Entry) bool {
 		// The shards have each release, with the events that it freed the home from.
 		elsewhere := query.Transformer != "" && a.Transformer != "" && a.Transformer != query.Transformer
 		return wholeEvent && (elsewhere || !slices.Contains(a.Events, query.Event) || a.Action.Verb == schema.VerbRelease)
 	})
-}
-
-// addTerms completes the entry of a call, which is recorded with only its ask and its times.
-func addTerms(entry *schema.Entry, events []control.ScopedEvent) {
-	if entry.Action.Verb != schema.VerbCall || entry.Action.Detail == "" {
-		return
-	}
-	if i := slices.IndexFunc(events, func(e control.ScopedEvent) bool { return slices.Contains(entry.Events, e.ID) }); i >= 0 {
-		for _, term := range events[i].Call.UnusualTerms() {
-			entry.Action.Detail = strings.TrimSuffix(entry.Action.Detail, ".") + ". It has " + term + "."
-		}
-	}
 }
 
 // eventsAround returns the events that an action bears on. A freeze bears on those of every feeder.

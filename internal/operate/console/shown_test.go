@@ -38,7 +38,7 @@ func TestScreensSayWhatAChangeDoes(t *testing.T) {
 		b.find("tr", "Evening peak", "/0.011 MW|11.0 kW/.test(found.cells[5].textContent)")
 		says(t, town, "event show 1", "11.0 kW from", "27.0 kW at the call")
 	})
-	b.step("a ceiling and no holdout are confirmed, shown and recorded", func(t *testing.T, b browser) {
+	b.step("a ceiling and no holdout are confirmed and shown", func(t *testing.T, b browser) {
 		says(t, town, "event call --scope east --start 23:00 --for 1h --mw 0.01 --rebound-ceiling-pct 150 --no-holdout", "150% of the no-event peak", "no holdout")
 		b.visit("/plan?scope=east&mw=0.01&name=high&start=2027-01-18T23:00&ceiling=150&no_holdout=on")
 		b.click("button", "Call this event")
@@ -47,8 +47,6 @@ func TestScreensSayWhatAChangeDoes(t *testing.T) {
 		b.confirmCall("Call 0.010 MW", ".term", "150%")
 		b.await(".term", "Holdout: none")
 		says(t, town, "event show high", "150% of the no-event peak", "no holdout")
-		b.visit("/record")
-		b.find("td", "150% of the no-event peak", `found.textContent.includes("no holdout")`)
 	})
 	b.step("a limit names the events that it puts at stake", func(t *testing.T, b browser) {
 		good(town.Admin.Protect(ctx, schema.Protect{Scope: schema.Scope{"east"}}))(t)

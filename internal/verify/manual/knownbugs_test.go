@@ -11,6 +11,7 @@ import (
 // unexpected are the open bugs that no test marks as expected, each with the reason.
 var unexpected = map[string]string{
 	"cancel_waits_for_the_time.md":                 "its test requires the wait, since no safe fix is known",
+	"ceiling_and_no_holdout_not_shown.md":          "its test covers only the part that is mended",
 	"deep_cold_report_off_again.md":                "the one seed of its test that fails is marked for three_reports_are_further_out",
 	"full_size_failures_not_traced.md":             "it has not been made to show",
 	"half_delivered_gives_less.md":                 heldToRecord,
