@@ -31,7 +31,7 @@ func completed(pieces replica.Pieces) replica.Pieces {
 			state.LostPlansEnd = lostPlansEnd(state)
 			tallyEmigrants(state)
 			for i := range state.Devices {
-				state.Devices[i].Episodes = runningEpisodes(&state.Devices[i], state.Clock.Minute())
+				state.Devices[i].Diary.Change(func(d *shard.Diary) { d.Episodes = runningEpisodes(&state.Devices[i], state.Clock.Minute()) })
 			}
 		}
 		return store.Split(state, put)
@@ -47,7 +47,7 @@ func runningEpisodes(d *shard.Device, now protocol.Minute) (episodes []grid.Epis
 		return episodes
 	}
 	override := grid.Episode{Kind: grid.Overridden, From: now, By: now, Until: d.OverriddenUntil, Presumed: true}
-	if noted := d.Latest.Minute(); noted > d.OverriddenUntil-ledger.Reach && noted <= now {
+	if noted := d.NoteMarks.Get().Latest.Minute(); noted > d.OverriddenUntil-ledger.Reach && noted <= now {
 		override.From, override.By, override.Presumed = noted, noted, false
 	}
 	return append(episodes, override)

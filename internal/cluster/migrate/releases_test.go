@@ -44,7 +44,7 @@ func TestARunningReleaseOrOverrideEntersTheDiaryAtAnUpgrade(t *testing.T) {
 			{{Kind: grid.Overridden, From: now - 3, By: now - 3, Until: now + 40}},
 			{{Kind: grid.Overridden, From: now, By: now, Until: now + 40, Presumed: true}},
 		} {
-			if got := state.Devices[slot].Episodes; !slices.Equal(got, want) {
+			if got := state.Devices[slot].Episodes(); !slices.Equal(got, want) {
 				t.Errorf("from a %s, device %d has the episodes %+v, want %+v", source, slot, got, want)
 			}
 		}

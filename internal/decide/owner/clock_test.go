@@ -234,7 +234,7 @@ func TestAReleaseOnAnUnwitnessedTimeIsSettledFromWhenItWasMade(t *testing.T) {
 		if entries := r.entries(1, h.id, schema.EntryAction); len(entries) != 1 || ahead == 0 && !entries[0].At.Equal(r.now.Time()) {
 			t.Errorf("at %v it is recorded as %+v", r.now.Time(), entries)
 		}
-		episodes := r.state.Devices[r.slot(h)].Episodes
+		episodes := r.state.Devices[r.slot(h)].Episodes()
 		if len(episodes) != 1 || episodes[0].From != made || episodes[0].By != made || episodes[0].Until <= made {
 			t.Errorf("%v ahead: it was released in minute %d, and has %+v", ahead.Duration(), made, episodes)
 		}

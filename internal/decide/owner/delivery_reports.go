@@ -128,7 +128,7 @@ func (o *Owner) answer(slot grid.Slot, c *contact, r *protocol.Report) {
 	o.takeNotes(slot, c, r, unrecorded)
 	var reply protocol.Downlink
 	if len(unrecorded) < len(r.Notes) {
-		reply.Recorded = d.Recorded
+		reply.Recorded = d.Recorded()
 	}
 	if r.AskTime != 0 && !o.suspect {
 		reply.Time, reply.TimeEcho = o.now, r.AskTime
@@ -136,7 +136,7 @@ func (o *Owner) answer(slot grid.Slot, c *contact, r *protocol.Report) {
 		reply.TimeEcho = r.AskTime // with no time, so that it stops holding back its undated notes
 	}
 	if a := o.state.Account(slot); r.Abilities.Has(protocol.Timed) && a != nil && (reply.Time != 0 || r.Held < a.Held) {
-		reply.Acknowledged = protocol.Acknowledged{Version: a.Held, Issued: a.Issued, Recorded: d.Recorded, OverriddenUntil: d.OverriddenUntil}
+		reply.Acknowledged = protocol.Acknowledged{Version: a.Held, Issued: a.Issued, Recorded: d.Recorded(), OverriddenUntil: d.OverriddenUntil}
 		for _, plan := range a.Plans {
 			if a.Plan(plan.Version) != nil { // one that is only reserved has not been sent
 				reply.Acknowledged.Charge(plan, o.now.Minute())
@@ -242,7 +242,7 @@ func (o *Owner) confirmNotes(reports *shard.Reports) {
 		}
 		if len(s.Notes) > 0 && o.state.Account(s.Slot) != nil && o.state.Devices[s.Slot].Serial == s.Serial {
 			o.contacts[s.Slot].notes += int32(len(s.Notes))
-			o.send(s.Slot, protocol.Downlink{Recorded: o.state.Devices[s.Slot].Recorded})
+			o.send(s.Slot, protocol.Downlink{Recorded: o.state.Devices[s.Slot].Recorded()})
 		}
 	}
 }

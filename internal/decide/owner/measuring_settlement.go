@@ -99,7 +99,7 @@ func (s *section) leftToProtection(whole bool, protected []string) map[string]bo
 	events := slices.DeleteFunc(slices.Concat(o.recent, o.active), func(e *shard.Event) bool { return !commitment.Claim(e.Cut()).Has(now) })
 	serves := func(a ledger.Account) bool {
 		d := &o.state.Devices[a.Slot] // a restore may have lost its plan
-		return d.UnsureUntil != 0 || slices.ContainsFunc(events, func(e *shard.Event) bool { return e.Planned.Has(a.Slot) || d.LostUntil > e.Start })
+		return d.UnsureUntil != 0 || slices.ContainsFunc(events, func(e *shard.Event) bool { return e.Planned.Has(a.Slot) || d.Traces.Get().LostUntil > e.Start })
 	}
 	for _, index := range s.members {
 		switch t := o.state.Transformers[index]; {
@@ -118,12 +118,12 @@ type roll struct{ *Owner }
 
 func (r roll) Facts(slot grid.Slot) settle.Facts {
 	d := &r.state.Devices[slot]
-	facts := settle.Facts{Episodes: d.Episodes, Untold: r.contacts[slot].untold, Arrived: d.Arrived, Unbooked: d.Unbooked, Rejoined: d.Rejoined, Undated: d.Undated != nil}
-	if facts.LostUntil, facts.Unsure = d.LostUntil, d.UnsureUntil != 0; facts.Unsure && r.contacts[slot].firstAskedAt != 0 {
+	facts := settle.Facts{Episodes: d.Episodes(), Untold: r.contacts[slot].untold, Arrived: d.Arrived, Unbooked: d.Diary.Get().Unbooked, Rejoined: d.Rejoined, Undated: d.Undated != nil}
+	if facts.LostUntil, facts.Unsure = d.Traces.Get().LostUntil, d.UnsureUntil != 0; facts.Unsure && r.contacts[slot].firstAskedAt != 0 {
 		facts.LostUntil = r.contacts[slot].firstAskedAt.Minute()
 	}
-	if d.LostUntil != 0 && !facts.Unsure {
-		facts.SentBack = settle.SentBack(d.SentBack)
+	if d.Traces.Get().LostUntil != 0 && !facts.Unsure {
+		facts.SentBack = settle.SentBack(d.Traces.Get().SentBack)
 	}
 	if d.Standing == shard.Leaving && !facts.Undated {
 		facts.Retired = cmp.Or(d.Retired, r.now)
@@ -168,7 +168,7 @@ func (r roll) Feeder(transformer string) string {
 
 // lastPlan is held for the book, which may ask long after the ledger has let a plan go.
 func (o *Owner) lastPlan(slot grid.Slot) *protocol.Plan {
-	if plan := o.held(slot); plan != nil || len(o.state.Devices[slot].Ended) == 0 || o.state.Account(slot) == nil {
+	if plan := o.held(slot); plan != nil || len(o.state.Devices[slot].Ended()) == 0 || o.state.Account(slot) == nil {
 		return plan
 	}
 	return o.state.LastPlan(o.state.Account(slot))

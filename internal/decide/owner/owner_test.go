@@ -144,7 +144,7 @@ func TestSuspectClockGrantsNothingAndTellsNoTime(t *testing.T) {
 	if err := r.replies[r.send(owner.Request{Reserve: &order})].Err; err == nil || err.Code != schema.Unavailable {
 		t.Errorf("reserving gave %v", err)
 	}
-	if r.state.Devices[0].Recorded != 1 || r.state.Clock != trusted || r.state.Transformers[0].Ledger.End() != end {
+	if r.state.Devices[0].Recorded() != 1 || r.state.Clock != trusted || r.state.Transformers[0].Ledger.End() != end {
 		t.Error("want the note recorded, and no time passed in the ledger")
 	}
 }

@@ -154,7 +154,7 @@ func TestABridgeThatIsBehindOrAsksTheTimeIsToldWhatWasAcknowledged(t *testing.T)
 	r := newHeldStreet(t, 1)
 	h := r.homes[0]
 	held, hold := h.heater.Held(), h.heater.Plan().Hold
-	want := protocol.Acknowledged{Version: held, Hold: hold, Issued: held, Booked: hold, BookedIn: held, Recorded: r.state.Devices[r.slot(h)].Recorded}
+	want := protocol.Acknowledged{Version: held, Hold: hold, Issued: held, Booked: hold, BookedIn: held, Recorded: r.state.Devices[r.slot(h)].Recorded()}
 	for _, report := range []protocol.Report{{Abilities: protocol.Timed}, {Abilities: protocol.Timed, Held: want.Version, AskTime: 1}} {
 		r.owner.Report(r.now, r.slot(h), &report)
 		if sent := r.owner.Take().Downlinks; len(sent) != 1 || sent[0].Acknowledged != want {

@@ -62,7 +62,7 @@ func (w wildness) report(r *rig, slot grid.Slot, chance float64) *protocol.Repor
 	}
 	for i := range uint32(w.IntN(40) / 37 * 3) {
 		report.Notes = append(report.Notes, protocol.Note{
-			Number: r.state.Devices[slot].Recorded + i + 1, Kind: protocol.NoteKind(w.IntN(8)), At: r.now, Plan: report.Held, Until: r.minute(5),
+			Number: r.state.Devices[slot].Recorded() + i + 1, Kind: protocol.NoteKind(w.IntN(8)), At: r.now, Plan: report.Held, Until: r.minute(5),
 		})
 		w.spoil(reflect.ValueOf(&report.Notes[i]), 0.2)
 	}

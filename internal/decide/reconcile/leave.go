@@ -84,7 +84,7 @@ func (r *Reconciler) untouched(a *ledger.Account, m protocol.Minute, borne bool)
 
 // hadLostPlans reports whether a device may still be charged for catching up after plans that a restore lost.
 func (r *Reconciler) hadLostPlans(a ledger.Account) bool {
-	until := r.State.Devices[a.Slot].LostUntil
+	until := r.State.Devices[a.Slot].Traces.Get().LostUntil
 	return until != 0 && r.Now < until+ledger.LongestCatchUp
 }
 

@@ -175,7 +175,7 @@ func TestAPlanThatWasNeverAcknowledgedIsNotKnownAfterASalvage(t *testing.T) {
 	issued := func(d shard.Device) bool {
 		return held.Transformers[d.Transformer].Ledger.Accounts[d.Account].Issued > 0
 	}
-	if !slices.ContainsFunc(held.Devices, issued) || slices.ContainsFunc(held.Devices, func(d shard.Device) bool { return d.Known > 0 }) {
+	if !slices.ContainsFunc(held.Devices, issued) || slices.ContainsFunc(held.Devices, func(d shard.Device) bool { return d.Known() > 0 }) {
 		t.Error("a device that names one of these versions would be taken to hold the ledger's plan")
 	}
 }

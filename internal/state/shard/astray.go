@@ -123,7 +123,7 @@ func (s *Stray) apply(a *applier) error {
 
 // NotedOverride returns when the latest override ends of those that a device has told of, and that began before minute m.
 func (p *Papers) NotedOverride(m protocol.Minute) (until protocol.Minute) {
-	for _, e := range p.Episodes {
+	for _, e := range p.Episodes() {
 		if e.Kind == grid.Overridden && !e.Presumed && e.By < m {
 			until = max(until, e.Until)
 		}

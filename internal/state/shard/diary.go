@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
@@ -26,14 +27,14 @@ const (
 )
 
 // enter adds an episode. If there are too many, the oldest of the least telling kind makes room.
-func (d *Diary) enter(episode grid.Episode) {
-	episodes := slices.DeleteFunc(slices.Clone(d.Episodes), func(e grid.Episode) bool { return e.Presumed && e.Kind == episode.Kind && e.Until > episode.From })
+func (p *Papers) enter(episode grid.Episode) {
+	episodes := slices.DeleteFunc(slices.Clone(p.Episodes()), func(e grid.Episode) bool { return e.Presumed && e.Kind == episode.Kind && e.Until > episode.From })
 	if len(episodes) >= maxEpisodes {
 		least := slices.MinFunc(episodes, func(a, b grid.Episode) int { return int(a.Kind) - int(b.Kind) })
 		i := slices.Index(episodes, least)
 		episodes = slices.Delete(episodes, i, i+1)
 	}
-	d.Episodes = slices.Concat(episodes, []grid.Episode{episode})
+	p.setEpisodes(slices.Concat(episodes, []grid.Episode{episode}))
 }
 
 // episodeOf returns what a note tells of, with its times bounded by what the shard knows. It reports false if it tells of none.
@@ -74,8 +75,8 @@ func (a *applier) earliestOverride(slot grid.Slot, plan protocol.Version, obeyin
 func (a *applier) keepEnding(account *ledger.Account, before []*protocol.Plan) {
 	if gone := before[:len(before)-len(account.Plans)]; len(gone) > 0 {
 		d := &a.Devices[account.Slot]
-		d.Ended = slices.Concat(d.Ended, gone)
-		d.Ended = d.Ended[max(0, len(d.Ended)-maxEnded):]
+		ended := slices.Concat(d.Ended(), gone)
+		d.setEnded(ended[max(0, len(ended)-maxEnded):])
 	}
 }
 
@@ -90,11 +91,16 @@ func (a *applier) sweepDiaries(now protocol.Minute) {
 	needed -= diaryMargin
 	for i := range a.Devices {
 		d := &a.Devices[i]
-		d.Episodes = without(d.Episodes, func(e grid.Episode) bool { return max(e.Until, e.By) < needed })
-		d.Ended = without(d.Ended, func(p *protocol.Plan) bool { return max(p.End(), p.AdoptBy) < needed })
-		if d.Arrived.Minute() < needed {
-			d.Unbooked = nil
+		if d.Diary == (wire.Rare[Diary]{}) {
+			continue
 		}
+		d.Diary.Change(func(diary *Diary) {
+			diary.Episodes = without(diary.Episodes, func(e grid.Episode) bool { return max(e.Until, e.By) < needed })
+			diary.Ended = without(diary.Ended, func(p *protocol.Plan) bool { return max(p.End(), p.AdoptBy) < needed })
+			if d.Arrived.Minute() < needed {
+				diary.Unbooked = nil
+			}
+		})
 	}
 }
 
@@ -111,7 +117,7 @@ func (s *State) LastPlan(account *ledger.Account) *protocol.Plan {
 	if plan := account.Acknowledged(); plan != nil {
 		return plan
 	}
-	ended := s.Devices[account.Slot].Ended
+	ended := s.Devices[account.Slot].Ended()
 	if i := slices.IndexFunc(ended, func(p *protocol.Plan) bool { return p.Version == account.Held }); i >= 0 {
 		return ended[i]
 	}
@@ -120,7 +126,7 @@ func (s *State) LastPlan(account *ledger.Account) *protocol.Plan {
 
 // NeverAnswered returns the plans that a device may have taken unheard, even those that the ledger has let go, oldest first.
 func (s *State) NeverAnswered(account *ledger.Account) []*protocol.Plan {
-	ended := s.Devices[account.Slot].Ended
+	ended := s.Devices[account.Slot].Ended()
 	if i := slices.IndexFunc(ended, func(p *protocol.Plan) bool { return p.Version > account.Held }); i >= 0 {
 		return slices.Concat(ended[i:], account.Unanswered())
 	}
@@ -132,7 +138,7 @@ func (p *Papers) FreedUntil() (until protocol.Minute) {
 	if p.OverriddenUntil > p.ReleasedUntil && p.Astray.Cause == OnCourse {
 		return p.OverriddenUntil
 	}
-	for _, e := range p.Episodes {
+	for _, e := range p.Episodes() {
 		if e.Kind == grid.Overridden {
 			until = max(until, e.Until)
 		}
@@ -143,7 +149,7 @@ func (p *Papers) FreedUntil() (until protocol.Minute) {
 // startAfresh follows a factory reset that an operator has announced.
 func (a *applier) startAfresh(slot grid.Slot) {
 	d, account := &a.Devices[slot], a.Account(slot)
-	d.NoteMarks = NoteMarks{Latest: d.Latest, Recent: d.Recent, Announced: true}
+	d.NoteMarks.Change(func(m *NoteMarks) { *m = NoteMarks{Latest: m.Latest, Recent: m.Recent, Announced: true} })
 	if d.comeBack(); account == nil {
 		return
 	}

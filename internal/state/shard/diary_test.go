@@ -17,7 +17,7 @@ func TestADiaryKeepsEveryPowerCut(t *testing.T) {
 		note := protocol.Note{Number: uint32(i + 1), Kind: protocol.NotePowerCut, At: cut.From.Start(), Until: cut.Until}
 		r.must(&shard.Reports{Statements: []shard.Statement{{Slot: slot, Serial: serial, Notes: []protocol.Note{note}}}})
 	}
-	if got := r.Devices[slot].Episodes; !slices.Equal(got, want) {
+	if got := r.Devices[slot].Episodes(); !slices.Equal(got, want) {
 		t.Errorf("it has %+v", got)
 	}
 }

@@ -163,7 +163,7 @@ func (a *applier) putDevice(row grid.Device) {
 	}
 	switch {
 	case d.Standing == Gone:
-		a.open(slot, home.Behind(), ledger.Account{Issued: d.Issued})
+		a.open(slot, home.Behind(), ledger.Account{Issued: d.Traces.Get().Issued})
 		d.Standing = Enrolled
 		a.doubtNewcomer(slot)
 		a.joinRelease(home, d)
@@ -212,7 +212,8 @@ func (a *applier) open(slot grid.Slot, transformer int32, account ledger.Account
 		i, l.Accounts = len(l.Accounts), append(l.Accounts, ledger.Account{})
 	}
 	l.Accounts[i] = account
-	d.Transformer, d.Account, d.Issued = transformer, int32(i), 0
+	d.Transformer, d.Account = transformer, int32(i)
+	d.Traces.Change(func(t *Traces) { t.Issued = 0 })
 	a.changed(transformer)
 	a.result.Devices = append(a.result.Devices, slot)
 	if newest := account.Newest(); newest != nil && account.End() > a.now {
@@ -276,7 +277,8 @@ func (s *State) holdsNothing(slot grid.Slot) bool {
 // remove makes a device Gone, and returns its account as it stood.
 func (a *applier) remove(slot grid.Slot) ledger.Account {
 	account, d := a.depart(slot), &a.Devices[slot]
-	d.Standing, d.Issued, d.HeldOnLeaving = Gone, account.Issued, max(d.HeldOnLeaving, account.Held)
+	d.Standing = Gone
+	d.Traces.Change(func(t *Traces) { t.Issued, t.HeldOnLeaving = account.Issued, max(t.HeldOnLeaving, account.Held) })
 	a.result.Devices = append(a.result.Devices, slot)
 	a.result.Disconnect = append(a.result.Disconnect, slot)
 	return account

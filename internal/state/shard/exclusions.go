@@ -44,7 +44,7 @@ func (s *State) overriddenBeside(d *Device) (span commitment.Span) {
 	}
 	recent := func(e grid.Episode) bool { return e.Kind == grid.Overridden && s.Clock.Minute() < e.By+Notice }
 	for _, slot := range devices {
-		if other := &s.Devices[slot]; other.OverriddenUntil > span.Until && !slices.ContainsFunc(other.Episodes, recent) {
+		if other := &s.Devices[slot]; other.OverriddenUntil > span.Until && !slices.ContainsFunc(other.Episodes(), recent) {
 			span = commitment.Span{From: d.FreedUntil(), Until: max(span.Until, min(other.OverriddenUntil, other.FreedUntil()))}
 		}
 	}

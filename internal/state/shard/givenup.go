@@ -27,8 +27,8 @@ type Rebooking struct {
 
 // rebooking returns a device's for an event, or else the zero one.
 func (d *Device) rebooking(event protocol.EventID) Rebooking {
-	if i := slices.IndexFunc(d.Rebookings, func(r Rebooking) bool { return r.Event == event }); i >= 0 {
-		return d.Rebookings[i]
+	if i := slices.IndexFunc(d.Rebookings.Get(), func(r Rebooking) bool { return r.Event == event }); i >= 0 {
+		return d.Rebookings.Get()[i]
 	}
 	return Rebooking{}
 }
@@ -120,16 +120,16 @@ func (a *applier) rebook(account *ledger.Account, plan *protocol.Plan, purpose p
 		}
 		rebookings = append(rebookings, r)
 	}
-	d.Rebookings = rebookings
+	d.Rebookings.Set(orNil(rebookings))
 }
 
 // doubtRebookings follows a plan that a device has sent back after a restore. Nothing says what that was made for.
 func (a *applier) doubtRebookings(account *ledger.Account, plan *protocol.Plan) {
 	a.recallAgain(account, plan)
 	d := &a.Devices[account.Slot]
-	d.Rebookings = slices.Clone(d.Rebookings)
-	for i := range d.Rebookings {
-		r := &d.Rebookings[i]
+	d.Rebookings.Set(slices.Clone(d.Rebookings.Get()))
+	for i := range d.Rebookings.Get() {
+		r := &d.Rebookings.Get()[i]
 		if r.From <= plan.Version {
 			r.From = 0
 		}

@@ -115,7 +115,7 @@ func TestACancelReachesBackToLongPreheatingOnlyFromFormat5(t *testing.T) {
 			t.Fatalf("at level %v: %v %v", level, result.Err, result.Refused)
 		}
 		slot := r.account("a").Slot
-		if unmet := state.Devices[slot].Recalls[0].Through == state.Account(slot).Issued; unmet != reaches {
+		if unmet := state.Devices[slot].Recalls()[0].Through == state.Account(slot).Issued; unmet != reaches {
 			t.Errorf("at level %v, a hold three hours before the cancelled cut is still to be withdrawn: %v", level, unmet)
 		}
 	}

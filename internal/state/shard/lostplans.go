@@ -81,10 +81,10 @@ type SentBack struct {
 func (a *applier) noteLost(slot grid.Slot, last *protocol.Plan) {
 	d := &a.Devices[slot]
 	if a.Level.Has(wire.Format6) {
-		d.LostUntil = a.now
+		d.Traces.Change(func(t *Traces) { t.LostUntil = a.now })
 	}
 	if a.Level.Has(wire.Format7) {
-		d.SentBack = a.SentBackOf(last)
+		d.Traces.Change(func(t *Traces) { t.SentBack = a.SentBackOf(last) })
 	}
 }
 
@@ -127,7 +127,7 @@ const underrated = 3
 // Recovers reports whether a plan that a device has sent back is one that a restore lost, and that the ledger can charge.
 func (s *State) Recovers(slot grid.Slot, held protocol.Version, plan *protocol.Plan, now protocol.Minute) bool {
 	d := &s.Devices[slot]
-	return plan != nil && d.UnsureUntil != 0 && plan.Version == held && held > d.Known && held.Generation() != s.Generation && held.Generation() <= HighestGeneration &&
+	return plan != nil && d.UnsureUntil != 0 && plan.Version == held && held > d.Known() && held.Generation() != s.Generation && held.Generation() <= HighestGeneration &&
 		max(plan.End(), plan.AdoptBy, plan.Restart) <= now+ledger.Reach && plan.RestartLoad() <= underrated*(d.Rated+d.Strips)
 }
 
@@ -150,8 +150,8 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	// It may have been held by this plan, even one that has ended, or by an earlier one that was lost too.
 	// Plans are often made afresh before their cut, and then a warm home shows that none has held it. Across a second restore, that is not trusted.
 	var unknown ledger.WattMinutes
-	unheld := s.Warm && plan.Start() > a.now && plan.Version.Generation() == d.Known.Generation()
-	if plan.Version != d.Known+1 && !unheld {
+	unheld := s.Warm && plan.Start() > a.now && plan.Version.Generation() == d.Known().Generation()
+	if plan.Version != d.Known()+1 && !unheld {
 		unknown = lostDebt(account)
 	}
 	owed := max(account.Owes(a.now), account.OwesUnderLost(plan, unknown, a.now), unknown)

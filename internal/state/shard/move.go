@@ -114,10 +114,11 @@ func (a *applier) arrive(row grid.Home, handover []byte) error {
 		slot := a.slotFor(t.device.ID)
 		// Its positions were those of the other shard, and one that is Gone gets no account to put them right.
 		t.device.Transformer, t.device.Account = home.Behind(), 0
-		t.device.Unbooked = nil
+		var unbooked []byte
 		if i := slices.IndexFunc(h.learned, func(l Learned) bool { return l.Device == t.device.ID }); i >= 0 {
-			t.device.Unbooked = h.learned[i].Unbooked
+			unbooked = h.learned[i].Unbooked
 		}
+		t.device.Diary.Change(func(d *Diary) { d.Unbooked = unbooked })
 		a.Devices[slot] = t.device
 		a.seat(slot)
 		if t.device.Standing != Gone {

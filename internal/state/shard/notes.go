@@ -106,7 +106,7 @@ func (s *State) Unrecorded(slot grid.Slot, notes []protocol.Note) []protocol.Not
 
 // marksFor returns the marks by which to judge notes that came together.
 func (s *State) marksFor(slot grid.Slot, notes []protocol.Note) NoteMarks {
-	marks, account := s.Devices[slot].NoteMarks, s.Account(slot)
+	marks, account := s.Devices[slot].NoteMarks.Get(), s.Account(slot)
 	if slices.ContainsFunc(notes, func(note protocol.Note) bool { return marks.beginsLife(note, account.Issued) }) {
 		// A version that was never ours must not make stragglers of all the notes to come.
 		marks.Highest = min(marks.Highest, account.Held)
@@ -122,8 +122,10 @@ func (s *State) marksFor(slot grid.Slot, notes []protocol.Note) NoteMarks {
 // takeNotes records all but repeats. A device sends its oldest unrecorded
 // notes first, so a gap can only be notes that a restore from backup lost.
 func (a *applier) takeNotes(s *Statement) {
-	marks := &a.Devices[s.Slot].NoteMarks
-	*marks = a.marksFor(s.Slot, s.Notes)
+	if len(s.Notes) == 0 {
+		return
+	}
+	marks := a.marksFor(s.Slot, s.Notes)
 	for _, note := range s.Notes {
 		if _, fresh := marks.take(note); !fresh {
 			continue
@@ -134,6 +136,7 @@ func (a *applier) takeNotes(s *Statement) {
 		marks.Highest = max(marks.Highest, min(note.Plan, a.Account(s.Slot).Issued))
 		a.note(s, note)
 	}
+	a.Devices[s.Slot].NoteMarks.Set(marks)
 }
 
 func (a *applier) note(s *Statement, note protocol.Note) {

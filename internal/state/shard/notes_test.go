@@ -92,8 +92,8 @@ func TestAnAnnouncedResetRecordsNoNoteAgain(t *testing.T) {
 	r.must(&shard.Revoke{Device: "a", Reset: true})
 	slot, serial, _ := r.Lookup("a")
 	result := r.must(&shard.Reports{Statements: []shard.Statement{{Slot: slot, Serial: serial, Notes: r.Unrecorded(slot, []protocol.Note{note(1, 0, -10)})}}})
-	if len(result.Record.Blocks) != 0 || r.Devices[slot].Recorded != 1 {
-		t.Errorf("it recorded %+v, and would confirm note %d", result.Record.Blocks, r.Devices[slot].Recorded)
+	if len(result.Record.Blocks) != 0 || r.Devices[slot].Recorded() != 1 {
+		t.Errorf("it recorded %+v, and would confirm note %d", result.Record.Blocks, r.Devices[slot].Recorded())
 	}
 	r.expectRecorded("after", 1, note(2, 0, -1))
 }

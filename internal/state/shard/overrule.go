@@ -50,7 +50,7 @@ func (o *Overrule) apply(a *applier) error {
 	for i := range a.Devices {
 		if d := &a.Devices[i]; o.Torn && d.Standing != Gone {
 			// Only a plan that the device has acknowledged was surely sent.
-			d.Known = min(d.Known, a.Transformers[d.Transformer].Ledger.Accounts[d.Account].Held)
+			d.setKnown(min(d.Known(), a.Transformers[d.Transformer].Ledger.Accounts[d.Account].Held))
 		}
 	}
 	a.lowerVersions(Version(o.Generation) << 32)
@@ -84,7 +84,8 @@ func (o *Overrule) apply(a *applier) error {
 func (a *applier) doubtReturned(home *Home) {
 	for _, slot := range home.Devices {
 		if d := &a.Devices[slot]; d.Standing != Gone && a.LostPlansEnd > a.now {
-			d.UnsureUntil, d.Known = a.LostPlansEnd, 0
+			d.UnsureUntil = a.LostPlansEnd
+			d.setKnown(0)
 		}
 	}
 }

@@ -239,7 +239,7 @@ func TestRaisingTheLevelChangesNoPermit(t *testing.T) {
 			}
 		}
 		n.apply(&shard.Command{Level: wire.Format7, Epoch: term, At: n.at.Start(), Change: new(shard.Freeze)})
-		if after := n.Permit(slot, n.at); !reflect.DeepEqual(before, after) || !reflect.DeepEqual(unmet, n.Unmet(slot, n.at)) || n.Devices[slot].Recalls != nil {
+		if after := n.Permit(slot, n.at); !reflect.DeepEqual(before, after) || !reflect.DeepEqual(unmet, n.Unmet(slot, n.at)) || n.Devices[slot].Recalls() != nil {
 			t.Fatalf("seed %d: the permit was\n%+v, and is\n%+v", seed, before, after)
 		}
 		underWay += len(unmet.Events)

@@ -74,12 +74,13 @@ func (a *applier) recallFrom(slot grid.Slot, e *Event, formerEnd protocol.Minute
 	if recall.Made = recall.Through; !e.cuts() {
 		recall.WarmedFrom = a.WarmedFrom(a.Account(slot), e)
 	}
-	d.Recalls = append(slices.DeleteFunc(slices.Clone(d.Recalls), func(old Recall) bool {
+	others := slices.DeleteFunc(slices.Clone(d.Recalls()), func(old Recall) bool {
 		if old.Event == e.Event {
 			recall.Until, recall.SharePct = max(recall.Until, old.Until), max(recall.SharePct, old.SharePct)
 		}
 		return old.Event == e.Event || old.lapsed(a.now)
-	}), recall)
+	})
+	d.setRecalls(append(others, recall))
 	a.result.Devices = append(a.result.Devices, slot)
 }
 
@@ -106,15 +107,15 @@ func (s *State) sharePct(e *Event, section int32, formerEnd protocol.Minute) int
 // answerRecalls notes a plan that has just been booked. A withdrawal that goes on cutting is still one to withdraw.
 func (a *applier) answerRecalls(account *ledger.Account, plan *protocol.Plan, withdrawal, planned bool) {
 	d := &a.Devices[account.Slot]
-	d.Recalls = slices.DeleteFunc(slices.Clone(d.Recalls), func(r Recall) bool { return r.lapsed(a.now) })
-	for i, r := range d.Recalls {
-		d.Recalls[i].Borne, d.Recalls[i].Replanned = r.borneBy(account, a.now), r.Replanned || planned
+	d.setRecalls(slices.DeleteFunc(slices.Clone(d.Recalls()), func(r Recall) bool { return r.lapsed(a.now) }))
+	for i, r := range d.Recalls() {
+		d.Recalls()[i].Borne, d.Recalls()[i].Replanned = r.borneBy(account, a.now), r.Replanned || planned
 		// The planner decides how a cut is shared and repaid. A home that has made none may only be waiting for room to leave.
 		unmet := func(part excess6) bool {
 			return !planned || !part.Shared && a.uncut(account, r, plan, part.From, a.now)
 		}
 		if withdrawal && slices.ContainsFunc(a.appendRecalled(nil, account, r, plan, true, a.now), unmet) {
-			d.Recalls[i].Through = plan.Version
+			d.Recalls()[i].Through = plan.Version
 		}
 	}
 }
@@ -125,9 +126,9 @@ func (a *applier) need(newest Seen) {
 		return // its booking was refused
 	}
 	d := &a.Devices[newest.Slot]
-	d.Recalls = slices.Clone(d.Recalls)
-	for i := range d.Recalls {
-		if r := &d.Recalls[i]; r.Needed == 0 {
+	d.setRecalls(slices.Clone(d.Recalls()))
+	for i := range d.Recalls() {
+		if r := &d.Recalls()[i]; r.Needed == 0 {
 			r.Needed = newest.Version
 		}
 	}
@@ -246,7 +247,7 @@ func (s *State) appendRecalled(found []excess6, account *ledger.Account, r Recal
 
 // protectsThroughRecalls reports whether a plan that was made after a recall may have protection's turns, until a cut that stands.
 func (s *State) protectsThroughRecalls(d *Device) bool {
-	return len(d.Recalls) > 0 && s.Level.Has(wire.Format6) &&
+	return len(d.Recalls()) > 0 && s.Level.Has(wire.Format6) &&
 		slices.ContainsFunc(s.Protections, func(o protection.Order) bool { return o.Scope.Covers(&s.Transformers[d.Transformer].Transformer) })
 }
 
@@ -327,7 +328,7 @@ func (s *State) pastItsCuts(account *ledger.Account, plan *protocol.Plan, now pr
 	for _, e := range s.cutsOf(d, plan) {
 		excess.From = max(excess.From, e.End)
 	}
-	for _, r := range d.Recalls {
+	for _, r := range d.Recalls() {
 		if r.From < plan.CutEnd && plan.CutEnd <= r.Until {
 			excess.Event = r.Event
 		}
@@ -360,7 +361,7 @@ func (s *State) forbids6(account *ledger.Account, plan *protocol.Plan, withdrawa
 	restricted := s.appendRestricted(nil, account.Slot, plan, now)
 	excluded := len(restricted) > 0 && restricted[0].Excluded || d.Standing != Enrolled || s.Medical(account.Slot)
 	if !withdrawal && len(restricted) == 0 && !excluded {
-		for _, r := range d.Recalls {
+		for _, r := range d.Recalls() {
 			for _, part := range s.appendRecalled(nil, account, r, plan, false, now) {
 				if !permit.KeepsWithin(&held, plan, false, part.From, min(part.Until, plan.End())) {
 					return fmt.Errorf("plan would hold a home in minutes that event %d has given up", r.Event)
@@ -404,10 +405,10 @@ func begins(account *ledger.Account) protocol.Minute {
 func (a *applier) moveRecalls(e *Event) {
 	for slot := range grid.Slot(len(a.Devices)) {
 		d := &a.Devices[slot]
-		if i := slices.IndexFunc(d.Recalls, func(r Recall) bool { return r.Event == e.Event && r.From < e.End }); i >= 0 {
-			d.Recalls = slices.Clone(d.Recalls)
-			if d.Recalls[i].From = e.End; e.End >= d.Recalls[i].Until {
-				d.Recalls = slices.Delete(d.Recalls, i, i+1)
+		if i := slices.IndexFunc(d.Recalls(), func(r Recall) bool { return r.Event == e.Event && r.From < e.End }); i >= 0 {
+			d.setRecalls(slices.Clone(d.Recalls()))
+			if d.Recalls()[i].From = e.End; e.End >= d.Recalls()[i].Until {
+				d.setRecalls(slices.Delete(d.Recalls(), i, i+1))
 			}
 			a.result.Devices = append(a.result.Devices, slot)
 		}
@@ -422,15 +423,15 @@ func (s *State) unmet6(slot grid.Slot, now protocol.Minute) (excluded, other boo
 			continue // it is reserved
 		}
 		found := s.appendRestricted(nil, slot, plan, now)
-		for i := 0; i < len(d.Recalls) && plan.End() > now+Notice; i++ {
-			found = s.appendRecalled(found, account, d.Recalls[i], plan, false, now)
+		for i := 0; i < len(d.Recalls()) && plan.End() > now+Notice; i++ {
+			found = s.appendRecalled(found, account, d.Recalls()[i], plan, false, now)
 		}
 		excluded = excluded || len(found) > 0 && found[0].Excluded || s.AllowedPickup(account, plan, now) != plan.Pickup
 		other = other || len(found) > 0 || s.TooDeep(slot, plan, now)
 	}
 	if d.UnsureUntil > now {
 		excluded = excluded || s.Excluded(slot, nil, now, now+protocol.Horizon)
-		other = other || slices.ContainsFunc(d.Recalls, func(r Recall) bool { return r.Until > now })
+		other = other || slices.ContainsFunc(d.Recalls(), func(r Recall) bool { return r.Until > now })
 	}
 	return excluded, other
 }
@@ -438,9 +439,9 @@ func (s *State) unmet6(slot grid.Slot, now protocol.Minute) (excluded, other boo
 // recallAgain follows a plan that a device has sent back after a restore.
 func (a *applier) recallAgain(account *ledger.Account, plan *protocol.Plan) {
 	d := &a.Devices[account.Slot]
-	d.Recalls = slices.Clone(d.Recalls)
-	for i := range d.Recalls {
-		r := &d.Recalls[i]
+	d.setRecalls(slices.Clone(d.Recalls()))
+	for i := range d.Recalls() {
+		r := &d.Recalls()[i]
 		r.Through, r.Made, r.Needed = max(r.Through, plan.Version), max(r.Made, plan.Version), 0
 		// The backup's plan may not have preheated it. If it were freed at once, it would take the room of neighbours that wait their turn.
 		if e := a.Event(r.Event); e != nil && !e.cuts() {
@@ -453,7 +454,7 @@ func (a *applier) recallAgain(account *ledger.Account, plan *protocol.Plan) {
 
 // recalled returns what a device's recall says of the minutes that an event has given up, and whether it has one. It widens them to the recall's.
 func (s *State) recalled(g *permit.GivenUp, slot grid.Slot, now protocol.Minute) (rebooking Rebooking, some bool) {
-	for _, r := range s.Devices[slot].Recalls {
+	for _, r := range s.Devices[slot].Recalls() {
 		if r.Event != g.Event {
 			continue
 		}
@@ -473,17 +474,18 @@ func (s *State) recalled(g *permit.GivenUp, slot grid.Slot, now protocol.Minute)
 // adoptRecalls turns a device's recalls into what level 7 keeps, so that a cancel which is under way goes on. It does nothing below that level.
 func (a *applier) adoptRecalls(slot grid.Slot) {
 	d := &a.Devices[slot]
-	if len(d.Recalls) == 0 || !a.Level.Has(wire.Format7) {
+	if len(d.Recalls()) == 0 || !a.Level.Has(wire.Format7) {
 		return
 	}
-	for _, r := range d.Recalls {
+	for _, r := range d.Recalls() {
 		if e := a.Event(r.Event); e != nil {
 			rebooking, _ := a.recalled(&permit.GivenUp{Event: r.Event}, slot, a.now)
 			if account := a.Account(slot); account != nil && account.Issued <= r.Through {
 				rebooking.MetFrom = 0 // the next plan has yet to show whether it meets the cancel
 			}
-			e.FormerEnd, d.Rebookings = max(e.FormerEnd, r.Until), append(slices.Clip(d.Rebookings), rebooking)
+			e.FormerEnd = max(e.FormerEnd, r.Until)
+			d.Rebookings.Set(append(slices.Clip(d.Rebookings.Get()), rebooking))
 		}
 	}
-	d.Recalls = nil
+	d.setRecalls(nil)
 }

@@ -32,10 +32,11 @@ func (*Redate) apply(a *applier) error {
 		if !d.misdated(a.now) {
 			continue
 		}
-		d.Retired, d.Episodes = min(d.Retired, a.at), slices.Clone(d.Episodes)
-		for i, e := range d.Episodes {
+		d.Retired = min(d.Retired, a.at)
+		d.setEpisodes(slices.Clone(d.Episodes()))
+		for i, e := range d.Episodes() {
 			if releasedAfter(e, a.now) {
-				d.Episodes[i].From, d.Episodes[i].By = a.now, a.now
+				d.Episodes()[i].From, d.Episodes()[i].By = a.now, a.now
 			}
 		}
 		a.result.Devices = append(a.result.Devices, grid.Slot(slot))
@@ -57,7 +58,7 @@ func (e *Event) misdated(now protocol.Minute) bool { return e.Lost && e.End > ma
 
 // misdated allows a minute, since servers' right clocks differ a little too.
 func (d *Device) misdated(now protocol.Minute) bool {
-	return d.Retired.Minute() > now+1 || slices.ContainsFunc(d.Episodes, func(e grid.Episode) bool { return releasedAfter(e, now+1) })
+	return d.Retired.Minute() > now+1 || slices.ContainsFunc(d.Episodes(), func(e grid.Episode) bool { return releasedAfter(e, now+1) })
 }
 
 func releasedAfter(e grid.Episode, m protocol.Minute) bool {

@@ -27,7 +27,7 @@ func (r *Remind) apply(a *applier) error {
 	a.Reminded = true
 	for _, p := range r.Plans {
 		if slot, _, ok := a.Lookup(p.Device); ok && p.Plan != nil && a.Account(slot).Held == p.Plan.Version && a.LastPlan(a.Account(slot)) == nil {
-			a.Devices[slot].Ended = slices.Concat([]*protocol.Plan{p.Plan}, a.Devices[slot].Ended)
+			a.Devices[slot].setEnded(slices.Concat([]*protocol.Plan{p.Plan}, a.Devices[slot].Ended()))
 		}
 	}
 	return nil

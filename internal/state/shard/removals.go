@@ -20,7 +20,7 @@ func (s *State) RemovalOf(a *ledger.Account, now protocol.Minute) (removal Remov
 		return removal, false
 	}
 	freed := now
-	for _, e := range s.Devices[a.Slot].Episodes {
+	for _, e := range s.Devices[a.Slot].Episodes() {
 		if e.Frees() && e.Until > now {
 			freed = min(freed, e.By)
 		}

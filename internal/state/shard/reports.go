@@ -68,7 +68,7 @@ func (s *State) Learns(slot grid.Slot, held, declined protocol.Version) bool {
 // reassures reports whether a device that holds the given version holds nothing that a restore lost.
 func (s *State) reassures(d *Device, held protocol.Version) bool {
 	account := &s.Transformers[d.Transformer].Ledger.Accounts[d.Account]
-	return held <= d.Known || held.Generation() == s.Generation && held <= account.Issued || held.Generation() > s.Generation && account.Plan(held) != nil
+	return held <= d.Known() || held.Generation() == s.Generation && held <= account.Issued || held.Generation() > s.Generation && account.Plan(held) != nil
 }
 
 func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
@@ -81,14 +81,14 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 			a.recoverPlan(account, s)
 			return
 		}
-		d.Known = s.Held
+		d.setKnown(s.Held)
 	}
 	if d.UnsureUntil != 0 {
 		if !a.reassures(d, s.Held) {
 			return
 		}
 		if s.Declined > account.Issued { // it declined a plan that the restore lost, and so every known one
-			s = &Statement{Slot: s.Slot, Held: s.Held, Declined: d.Known}
+			s = &Statement{Slot: s.Slot, Held: s.Held, Declined: d.Known()}
 		}
 		a.reassure(s.Slot)
 	}
@@ -98,7 +98,7 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 		return
 	}
 	a.disinherit(s.Slot, account.Held)
-	if events, ours := d.eventsOf(s.Held); ours && s.Held > before.Held && s.Held != d.HeldOnLeaving {
+	if events, ours := d.eventsOf(s.Held); ours && s.Held > before.Held && s.Held != d.Traces.Get().HeldOnLeaving {
 		a.mention(events, func(e *Event) {
 			if e.Planned.Has(s.Slot) || !a.Level.Has(wire.Format5) {
 				e.Armed.add(s.Slot)

@@ -31,9 +31,9 @@ func (r *Restore) apply(a *applier) error {
 		}
 		if d.UnsureUntil == 0 {
 			// A reserved plan may since have been released, so it is not among the known.
-			d.Known = account.Issued
+			d.setKnown(account.Issued)
 			if account.Reserved {
-				d.Known--
+				d.setKnown(d.Known() - 1)
 			}
 			account.Doubt()
 		}
@@ -71,14 +71,16 @@ func (s *State) EventsToKeep(plan *protocol.Plan) []protocol.EventID {
 func (a *applier) doubtNewcomer(slot grid.Slot) {
 	d, account := &a.Devices[slot], a.Account(slot)
 	if a.LostPlansEnd > a.now && d.UnsureUntil == 0 && account.Issued.Generation() < a.Generation && d.SureIn < a.Generation {
-		d.UnsureUntil, d.Known = a.LostPlansEnd, account.Issued
+		d.UnsureUntil = a.LostPlansEnd
+		d.setKnown(account.Issued)
 	}
 }
 
 // reassure ends the doubt about a device. Its former transformers are left with the plans that it is now known to have.
 func (a *applier) reassure(slot grid.Slot) {
 	d := &a.Devices[slot]
-	d.UnsureUntil, d.Known, d.SureIn = 0, 0, a.Generation
+	d.UnsureUntil, d.SureIn = 0, a.Generation
+	d.setKnown(0)
 	a.Account(slot).Sure = nil
 	for _, t := range a.Homes[d.home].Transformers {
 		accounts := a.Transformers[t].Ledger.Accounts
@@ -125,7 +127,8 @@ func (a *applier) doubtAgain(account *ledger.Account) {
 		return
 	}
 	d := &a.Devices[account.Slot]
-	d.UnsureUntil, d.Known = a.LostPlansEnd, account.Held
+	d.UnsureUntil = a.LostPlansEnd
+	d.setKnown(account.Held)
 	account.Doubt()
 	a.changed(d.Transformer)
 }

@@ -86,7 +86,7 @@ func (s *State) inferInherited(e *Event, slot grid.Slot) bool {
 	if e.Replaces == 0 || account == nil {
 		return false
 	}
-	return slices.ContainsFunc(s.Devices[slot].Recalls, func(r Recall) bool {
+	return slices.ContainsFunc(s.Devices[slot].Recalls(), func(r Recall) bool {
 		return account.Held <= r.Made && e.Cut().Overlaps(commitment.Span{From: r.From, Until: r.Until}) &&
 			slices.ContainsFunc(s.replaced(e), func(old *Event) bool { return old.Event == r.Event && old.Planned.Has(slot) }) &&
 			account.Acknowledged() != nil && permit.CapsBetween(account.Acknowledged(), e.Start, e.End)

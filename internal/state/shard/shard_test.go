@@ -311,7 +311,7 @@ func TestStatementUnderAnOldCredentialIsVoid(t *testing.T) {
 	r := newReplica(t)
 	r.must(&shard.Revoke{Device: "a", Serial: 1, Reset: true})
 	r.must(&shard.Reports{Statements: []shard.Statement{{Slot: 0, Notes: []protocol.Note{{Number: 9, Kind: protocol.NoteFloorRun}}}}})
-	if r.Devices[0].Recorded != 0 {
+	if r.Devices[0].Recorded() != 0 {
 		t.Error("a note from before the reset would hide the first nine after it")
 	}
 }
@@ -455,7 +455,8 @@ func TestAnOverrideKeepsPlansFromTheHomesOtherDevices(t *testing.T) {
 	r.must(tank)
 	r.must(&shard.Update{Version: 1, Settings: &shard.Settings{Protections: []protection.Order{{ID: 1, From: now, Until: protection.Standing}}}})
 	heater := &r.Devices[r.account("a").Slot]
-	heater.OverriddenUntil, heater.Episodes = now+600, []grid.Episode{{Kind: grid.Overridden, From: now - 20, By: now - 20, Until: now + 600}}
+	heater.OverriddenUntil = now + 600
+	heater.Diary.Set(shard.Diary{Episodes: []grid.Episode{{Kind: grid.Overridden, From: now - 20, By: now - 20, Until: now + 600}}})
 	r.log, r.snapshots = nil, nil // no entry led to this
 	book := r.booking("tank", turn)
 	plan := book.Parts[0].Booking.Grants[0].Plan

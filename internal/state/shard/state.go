@@ -169,6 +169,7 @@ type Device struct {
 	// Transformer and Account locate its account, unless it is Gone.
 	Transformer int32 `wire:"3"`
 	Account     int32 `wire:"4"`
+	home        int32 `wire:"-"` // the position of its home, rebuilt after a snapshot
 	Papers      `wire:"5"`
 	// Arrived is when it last came from another shard, which measured it until then.
 	Arrived protocol.Instant `wire:"15"`
@@ -178,30 +179,40 @@ type Device struct {
 	Rejoined protocol.Instant `wire:"683"`
 	// Undated is nil unless its pay waits for a Date. It is never changed in place.
 	Undated *Undated `wire:"700,since5"`
-	home    int32    `wire:"-"` // the position of its home, rebuilt after a snapshot
 }
 
-// Papers is what goes with a device wherever it is enrolled.
+// Papers is what goes with a device wherever it is enrolled. Every server holds every device's, so what most lack is a wire.Rare.
 type Papers struct {
 	// Serial goes into its password. Raising it revokes the old one.
 	Serial uint32 `wire:"1"`
 	// RevokedIn is the generation in which that last happened. It goes into the password too, since a restore takes serials back.
-	RevokedIn uint32 `wire:"90"`
-	NoteMarks `wire:"2"`
+	RevokedIn uint32               `wire:"90"`
+	NoteMarks wire.Rare[NoteMarks] `wire:"2"`
 	// OverriddenUntil is when its latest override ends.
 	OverriddenUntil protocol.Minute `wire:"3"`
 	// ReleasedUntil is when the latest one that an operator made ends.
 	ReleasedUntil protocol.Minute `wire:"60"`
-	// Recalls is empty from level 7 on. See recall6.go.
-	Recalls []Recall `wire:"61"`
 	// Rebookings has one for each event that has given up minutes of its cuts, if it has had a plan since. Its array is never changed in place.
-	Rebookings []Rebooking `wire:"2100,since7"`
+	Rebookings wire.Rare[[]Rebooking] `wire:"2100,since7"`
 	// After a restore, the device may hold a plan above version Known that this
 	// ledger never saw. That lasts until it says otherwise, or until UnsureUntil.
-	UnsureUntil protocol.Minute  `wire:"4"`
-	Known       protocol.Version `wire:"5"`
+	UnsureUntil protocol.Minute `wire:"4"`
 	// SureIn is the last generation in which it has said what it holds.
 	SureIn uint32 `wire:"140"`
+	// AmendedAt is its last version from before an amendment that has it as Inherited, until it acknowledges a later one.
+	AmendedAt protocol.Version `wire:"720,since7"`
+	// Served says which events its recent plans served, oldest first. It places
+	// a note or an acknowledgement that arrives after its plan is forgotten.
+	Served []Service         `wire:"7"`
+	Diary  wire.Rare[Diary]  `wire:"200"`
+	Astray Astray            `wire:"201"`
+	Traces wire.Rare[Traces] `wire:"flat"`
+}
+
+// Traces is what a restore, a departure or an earlier format has left in a device's Papers, whose numbers it shares.
+type Traces struct {
+	// Known goes with UnsureUntil.
+	Known protocol.Version `wire:"5"`
 	// LostUntil is when it was last found to have had a plan that a restore lost.
 	LostUntil protocol.Minute `wire:"1360,since6"`
 	// SentBack is what the last of those said of its cuts.
@@ -210,13 +221,8 @@ type Papers struct {
 	Issued protocol.Version `wire:"6"`
 	// HeldOnLeaving is the version that it had acknowledged when it last left. The record has that already.
 	HeldOnLeaving protocol.Version `wire:"180"`
-	// AmendedAt is its last version from before an amendment that has it as Inherited, until it acknowledges a later one.
-	AmendedAt protocol.Version `wire:"720,since7"`
-	// Served says which events its recent plans served, oldest first. It places
-	// a note or an acknowledgement that arrives after its plan is forgotten.
-	Served []Service `wire:"7"`
-	Diary  `wire:"200"`
-	Astray Astray `wire:"201"`
+	// Recalls is empty from level 7 on. See recall6.go.
+	Recalls []Recall `wire:"61"`
 }
 
 // Service is a run of one device's plans that served the same events.

@@ -119,9 +119,9 @@ func (d *Device) date(dates map[Timer]protocol.Instant) {
 		}
 	}
 	if at := dates[left.Released]; at != 0 {
-		d.Episodes = slices.Clone(d.Episodes)
-		for i := range d.Episodes {
-			if e := &d.Episodes[i]; e.Kind == grid.Released && !e.Presumed && e.From >= left.Guess {
+		d.setEpisodes(slices.Clone(d.Episodes()))
+		for i := range d.Episodes() {
+			if e := &d.Episodes()[i]; e.Kind == grid.Released && !e.Presumed && e.From >= left.Guess {
 				e.From = min(at.Minute()+e.From-left.Guess, e.Until)
 				e.By = e.From
 			}

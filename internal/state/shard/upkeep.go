@@ -64,7 +64,8 @@ func (a *applier) sweepLedger(transformer int32, ended protocol.Minute) {
 		a.keepEnding(account, before)
 		d.UnsureUntil = min(d.UnsureUntil, a.now+ledger.Reach) // the restore may have been dated by a clock that was ahead
 		if d.UnsureUntil != 0 && d.UnsureUntil <= ended {
-			d.UnsureUntil, d.Known, account.Sure = 0, 0, nil
+			d.UnsureUntil, account.Sure = 0, nil
+			d.setKnown(0)
 		}
 		if d.Standing == Leaving && a.holdsNothing(account.Slot) {
 			a.remove(account.Slot)

@@ -92,6 +92,7 @@ func WireMessages() []wire.Message {
 		new(Target),
 		new(TargetPart),
 		new(Timer),
+		new(Traces),
 		new(Transformer),
 		new(Undated),
 		new(Unenrol),
@@ -3333,10 +3334,12 @@ func (m *Papers) WriteWire(w *wire.Writer) {
 	if m.Serial != 0 {
 		w.Uint(1, uint64(m.Serial))
 	}
-	{
-		at := w.Enter(2)
-		m.NoteMarks.WriteWire(w)
-		w.Leave(2, at)
+	if rare := wire.Held(m.NoteMarks); rare != nil {
+		{
+			at := w.Enter(2)
+			rare.WriteWire(w)
+			w.Leave(2, at)
+		}
 	}
 	if m.OverriddenUntil != 0 {
 		w.Int(3, int64(m.OverriddenUntil))
@@ -3344,11 +3347,15 @@ func (m *Papers) WriteWire(w *wire.Writer) {
 	if m.UnsureUntil != 0 {
 		w.Int(4, int64(m.UnsureUntil))
 	}
-	if m.Known != 0 {
-		w.Uint(5, uint64(m.Known))
+	if rare := wire.Held(m.Traces); rare != nil {
+		if rare.Known != 0 {
+			w.Uint(5, uint64(rare.Known))
+		}
 	}
-	if m.Issued != 0 {
-		w.Uint(6, uint64(m.Issued))
+	if rare := wire.Held(m.Traces); rare != nil {
+		if rare.Issued != 0 {
+			w.Uint(6, uint64(rare.Issued))
+		}
 	}
 	if len(m.Served) > 0 {
 		for i := range m.Served {
@@ -3361,12 +3368,14 @@ func (m *Papers) WriteWire(w *wire.Writer) {
 	if m.ReleasedUntil != 0 {
 		w.Int(60, int64(m.ReleasedUntil))
 	}
-	if len(m.Recalls) > 0 {
-		for i := range m.Recalls {
-			at := w.Begin(61)
-			m.Recalls[i].WriteWire(w)
-			w.End(at)
-			w.Break()
+	if rare := wire.Held(m.Traces); rare != nil {
+		if len(rare.Recalls) > 0 {
+			for i := range rare.Recalls {
+				at := w.Begin(61)
+				rare.Recalls[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
 		}
 	}
 	if m.RevokedIn != 0 {
@@ -3375,13 +3384,17 @@ func (m *Papers) WriteWire(w *wire.Writer) {
 	if m.SureIn != 0 {
 		w.Uint(140, uint64(m.SureIn))
 	}
-	if m.HeldOnLeaving != 0 {
-		w.Uint(180, uint64(m.HeldOnLeaving))
+	if rare := wire.Held(m.Traces); rare != nil {
+		if rare.HeldOnLeaving != 0 {
+			w.Uint(180, uint64(rare.HeldOnLeaving))
+		}
 	}
-	{
-		at := w.Enter(200)
-		m.Diary.WriteWire(w)
-		w.Leave(200, at)
+	if rare := wire.Held(m.Diary); rare != nil {
+		{
+			at := w.Enter(200)
+			rare.WriteWire(w)
+			w.Leave(200, at)
+		}
 	}
 	{
 		at := w.Enter(201)
@@ -3394,24 +3407,30 @@ func (m *Papers) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(7) {
-		{
-			at := w.Enter(721)
-			m.SentBack.WriteWire(w)
-			w.Leave(721, at)
+		if rare := wire.Held(m.Traces); rare != nil {
+			{
+				at := w.Enter(721)
+				rare.SentBack.WriteWire(w)
+				w.Leave(721, at)
+			}
 		}
 	}
 	if w.Has(6) {
-		if m.LostUntil != 0 {
-			w.Int(1360, int64(m.LostUntil))
+		if rare := wire.Held(m.Traces); rare != nil {
+			if rare.LostUntil != 0 {
+				w.Int(1360, int64(rare.LostUntil))
+			}
 		}
 	}
 	if w.Has(7) {
-		if len(m.Rebookings) > 0 {
-			for i := range m.Rebookings {
-				at := w.Begin(2100)
-				m.Rebookings[i].WriteWire(w)
-				w.End(at)
-				w.Break()
+		if rare := wire.Held(m.Rebookings); rare != nil {
+			if len((*rare)) > 0 {
+				for i := range *rare {
+					at := w.Begin(2100)
+					(*rare)[i].WriteWire(w)
+					w.End(at)
+					w.Break()
+				}
 			}
 		}
 	}
@@ -3425,16 +3444,16 @@ func (m *Papers) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Serial)
 		case 2:
 			end := r.Enter()
-			m.NoteMarks.ReadWire(r)
+			wire.Open(&m.NoteMarks).ReadWire(r)
 			r.Leave(end)
 		case 3:
 			wire.ReadInt(r, &m.OverriddenUntil)
 		case 4:
 			wire.ReadInt(r, &m.UnsureUntil)
 		case 5:
-			wire.ReadUint(r, &m.Known)
+			wire.ReadUint(r, &wire.Open(&m.Traces).Known)
 		case 6:
-			wire.ReadUint(r, &m.Issued)
+			wire.ReadUint(r, &wire.Open(&m.Traces).Issued)
 		case 7:
 			next := wire.Next(r, &m.Served)
 			end := r.Enter()
@@ -3443,7 +3462,7 @@ func (m *Papers) ReadWire(r *wire.Reader) {
 		case 60:
 			wire.ReadInt(r, &m.ReleasedUntil)
 		case 61:
-			next := wire.Next(r, &m.Recalls)
+			next := wire.Next(r, &wire.Open(&m.Traces).Recalls)
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
@@ -3452,10 +3471,10 @@ func (m *Papers) ReadWire(r *wire.Reader) {
 		case 140:
 			wire.ReadUint(r, &m.SureIn)
 		case 180:
-			wire.ReadUint(r, &m.HeldOnLeaving)
+			wire.ReadUint(r, &wire.Open(&m.Traces).HeldOnLeaving)
 		case 200:
 			end := r.Enter()
-			m.Diary.ReadWire(r)
+			wire.Open(&m.Diary).ReadWire(r)
 			r.Leave(end)
 		case 201:
 			end := r.Enter()
@@ -3465,12 +3484,12 @@ func (m *Papers) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.AmendedAt)
 		case 721:
 			end := r.Enter()
-			m.SentBack.ReadWire(r)
+			wire.Open(&m.Traces).SentBack.ReadWire(r)
 			r.Leave(end)
 		case 1360:
-			wire.ReadInt(r, &m.LostUntil)
+			wire.ReadInt(r, &wire.Open(&m.Traces).LostUntil)
 		case 2100:
-			next := wire.Next(r, &m.Rebookings)
+			next := wire.Next(r, wire.Open(&m.Rebookings))
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
@@ -3483,22 +3502,17 @@ func (m *Papers) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Papers) ClearWire() {
 	wire.Zero(&m.Serial)
-	m.NoteMarks.ClearWire()
+	wire.Zero(&m.NoteMarks)
 	wire.Zero(&m.OverriddenUntil)
 	wire.Zero(&m.UnsureUntil)
-	wire.Zero(&m.Known)
-	wire.Zero(&m.Issued)
+	wire.Zero(&m.Traces)
 	wire.Zero(&m.Served)
 	wire.Zero(&m.ReleasedUntil)
-	wire.Zero(&m.Recalls)
 	wire.Zero(&m.RevokedIn)
 	wire.Zero(&m.SureIn)
-	wire.Zero(&m.HeldOnLeaving)
-	m.Diary.ClearWire()
+	wire.Zero(&m.Diary)
 	m.Astray.ClearWire()
 	wire.Zero(&m.AmendedAt)
-	m.SentBack.ClearWire()
-	wire.Zero(&m.LostUntil)
 	wire.Zero(&m.Rebookings)
 }
 
@@ -5615,6 +5629,76 @@ func (m *Timer) ClearWire() {
 	wire.Zero(&m.Elapsed)
 	wire.Zero(&m.Boot)
 	wire.Zero(&m.Began)
+}
+
+// WriteWire is for package wire.
+func (m *Traces) WriteWire(w *wire.Writer) {
+	if m.Known != 0 {
+		w.Uint(5, uint64(m.Known))
+	}
+	if m.Issued != 0 {
+		w.Uint(6, uint64(m.Issued))
+	}
+	if len(m.Recalls) > 0 {
+		for i := range m.Recalls {
+			at := w.Begin(61)
+			m.Recalls[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.HeldOnLeaving != 0 {
+		w.Uint(180, uint64(m.HeldOnLeaving))
+	}
+	if w.Has(7) {
+		{
+			at := w.Enter(721)
+			m.SentBack.WriteWire(w)
+			w.Leave(721, at)
+		}
+	}
+	if w.Has(6) {
+		if m.LostUntil != 0 {
+			w.Int(1360, int64(m.LostUntil))
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Traces) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 5:
+			wire.ReadUint(r, &m.Known)
+		case 6:
+			wire.ReadUint(r, &m.Issued)
+		case 61:
+			next := wire.Next(r, &m.Recalls)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 180:
+			wire.ReadUint(r, &m.HeldOnLeaving)
+		case 721:
+			end := r.Enter()
+			m.SentBack.ReadWire(r)
+			r.Leave(end)
+		case 1360:
+			wire.ReadInt(r, &m.LostUntil)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Traces) ClearWire() {
+	wire.Zero(&m.Known)
+	wire.Zero(&m.Issued)
+	wire.Zero(&m.Recalls)
+	wire.Zero(&m.HeldOnLeaving)
+	m.SentBack.ClearWire()
+	wire.Zero(&m.LostUntil)
 }
 
 // WriteWire is for package wire.

@@ -112,6 +112,33 @@ func TestDecodeReplacesOnlyNumberedFields(t *testing.T) {
 	}
 }
 
+func TestRareFieldsAreWrittenAsPlainOnesAre(t *testing.T) {
+	for _, level := range []wire.Level{wire.Format4, wire.Format5} {
+		for _, plain := range []sample.Plainly{
+			{}, {Count: 1}, {Seldom: sample.Cell{New: 2}}, {Seldom: sample.Cell{Old: 1}, Count: 2, Few: []int32{3}, Inner: sample.Cell{Old: 4}},
+		} {
+			plain.Level = level
+			rare := sample.Everything{Level: level, Seldom: wire.RareOf(plain.Seldom), Few: wire.RareOf(plain.Few), Spread: wire.RareOf(sample.Spread{Count: plain.Count, Inner: plain.Inner})}
+			if got, want := wire.Append(nil, &rare), wire.Append(nil, &plain); !bytes.Equal(got, want) {
+				t.Errorf("%+v was written as %x, want %x", plain, got, want)
+			}
+		}
+	}
+}
+
+func TestACopyOfARareFieldIsLeftAsItWas(t *testing.T) {
+	m := sample.Everything{Seldom: wire.RareOf(sample.Cell{Old: 1})}
+	changed, decoded := m, m
+	changed.Seldom.Change(func(c *sample.Cell) { c.Old = 0 })
+	if changed.Seldom != (wire.Rare[sample.Cell]{}) {
+		t.Error("a zero value takes room")
+	}
+	err := wire.Decode(wire.Append(nil, &sample.Everything{Seldom: wire.RareOf(sample.Cell{Old: 2})}), &decoded)
+	if err != nil || m.Seldom.Get().Old != 1 || decoded.Seldom.Get().Old != 2 {
+		t.Errorf("the first has %+v and the decoded %+v; %v", m.Seldom.Get(), decoded.Seldom.Get(), err)
+	}
+}
+
 func TestChunksAreBoundedAndIndexesAreRebuiltOnce(t *testing.T) {
 	want := sample.Everything{Index: sample.Index{Words: slices.Repeat([]string{"twelve bytes"}, 10_000)}}
 	var got sample.Everything

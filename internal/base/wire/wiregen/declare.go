@@ -27,6 +27,16 @@ type field struct {
 	number  int
 	options options
 	arrival
+	// rare names the wire.Rare that holds it, if one does. With no name it is all that that holds.
+	rare string
+}
+
+// rareOf returns what a wire.Rare holds, or nil for any other type.
+func rareOf(t types.Type) types.Type {
+	if named, ok := t.(*types.Named); ok && named.Obj().Name() == "Rare" && named.Obj().Pkg().Path() == wirePath {
+		return named.TypeArgs().At(0)
+	}
+	return nil
 }
 
 // options are the words after a field's number.
@@ -70,7 +80,8 @@ func (g *generator) declare(s *source, t *types.TypeName, d directives) {
 		}
 	}
 	if isStruct {
-		g.numberFields(m, body, d["fields"])
+		g.numberFields(m, body, d["fields"], "", map[int]string{})
+		slices.SortFunc(m.fields, func(a, b field) int { return a.number - b.number })
 	} else {
 		m.fields = []field{{at: t, typ: t.Type().Underlying(), number: 1, options: d["message"]}}
 	}
@@ -99,9 +110,8 @@ func (g *generator) number(at types.Object, text string) int {
 	return n
 }
 
-// numberFields takes each field's number from its tag, or from a stand-in's list of Name=tag.
-func (g *generator) numberFields(m *message, body *types.Struct, listed []string) {
-	used := map[int]string{}
+// numberFields takes each field's number from its tag, or from a stand-in's list of Name=tag. The body is the message's, or that of a flat wire.Rare in it.
+func (g *generator) numberFields(m *message, body *types.Struct, listed []string, rare string, used map[int]string) {
 	for i := range body.NumFields() {
 		v := body.Field(i)
 		tag := reflect.StructTag(body.Tag(i)).Get("wire")
@@ -117,8 +127,20 @@ func (g *generator) numberFields(m *message, body *types.Struct, listed []string
 		if tag == "" || tag == "-" {
 			continue
 		}
+		held := rareOf(v.Type())
+		if held != nil && rare != "" {
+			g.fail(v, "is a wire.Rare within another")
+		} else if held != nil && tag == "flat" {
+			if inner, ok := held.Underlying().(*types.Struct); ok {
+				g.numberFields(m, inner, nil, v.Name(), used)
+				continue
+			}
+		}
 		words := strings.Split(tag, ",")
-		f := field{at: v, name: v.Name(), typ: v.Type(), number: g.number(v, words[0])}
+		f := field{at: v, name: v.Name(), typ: v.Type(), number: g.number(v, words[0]), rare: rare}
+		if held != nil {
+			f.name, f.typ, f.rare = "", held, v.Name()
+		}
 		f.arrival, f.options = takeArrival(words[1:])
 		if slices.ContainsFunc(f.options, func(o string) bool { return !knownOptions.has(o) }) {
 			g.fail(v, "has an option that is none of %v", knownOptions)
@@ -126,7 +148,7 @@ func (g *generator) numberFields(m *message, body *types.Struct, listed []string
 		if other, taken := used[f.number]; taken {
 			g.fail(v, "has the number %d, as %s does", f.number, other)
 		}
-		used[f.number] = f.name
+		used[f.number] = v.Name()
 		switch {
 		case f.typ.String() == wirePath+".Stamp" && f.number == 1:
 			m.stamped = true
@@ -136,7 +158,6 @@ func (g *generator) numberFields(m *message, body *types.Struct, listed []string
 			m.fields = append(m.fields, f)
 		}
 	}
-	slices.SortFunc(m.fields, func(a, b field) int { return a.number - b.number })
 }
 
 // checkKinds gives each of a package's unions its kinds.

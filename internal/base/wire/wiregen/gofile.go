@@ -89,12 +89,19 @@ func (p *printer) method(m *message, name, parameter string) {
 	p.line("\n// %s is for package wire.\nfunc (m *%s) %[1]s(%[3]s) {", name, m.name.Name(), parameter)
 }
 
-// selector is the expression for a field of m.
+// selector is the expression for a field of m. If it is rare, that gives it room.
 func (f field) selector() string {
-	if f.name == "" {
-		return "(*m)"
+	if f.rare != "" {
+		return f.within("wire.Open(&m." + f.rare + ")")
 	}
-	return "m." + f.name
+	return f.within("m")
+}
+
+func (f field) within(pointer string) string {
+	if f.name == "" {
+		return "(*" + pointer + ")"
+	}
+	return pointer + "." + f.name
 }
 
 // address is the expression for a pointer to x.
@@ -133,8 +140,12 @@ func (p *printer) clearMethod(m *message) {
 	if m.level != "" {
 		p.line("m.%s = 0", m.level)
 	}
-	for _, f := range m.fields {
-		if s := p.shapeOf(f); s.form == nested {
+	for i, f := range m.fields {
+		if s := p.shapeOf(f); f.rare != "" {
+			if !slices.ContainsFunc(m.fields[:i], func(earlier field) bool { return earlier.rare == f.rare }) {
+				p.line("wire.Zero(&m.%s)", f.rare)
+			}
+		} else if s.form == nested {
 			p.line("%s.ClearWire()", p.receiver(f.selector(), s))
 		} else {
 			p.line("wire.Zero(%s)", address(f.selector()))

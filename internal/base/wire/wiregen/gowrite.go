@@ -14,7 +14,15 @@ func (p *printer) writeMethod(m *message) {
 		p.line("defer w.LeaveLevel(w.EnterLevel(m.%s))", m.level)
 	}
 	for _, f := range m.fields {
-		p.gated(f.arrival, m.name.Name()+"."+f.name, func() { p.writeField(f.selector(), f.number, p.shapeOf(f)) })
+		p.gated(f.arrival, m.name.Name()+"."+f.at.Name(), func() {
+			if f.rare == "" {
+				p.writeField(f.selector(), f.number, p.shapeOf(f))
+				return
+			}
+			p.line("if rare := wire.Held(m.%s); rare != nil {", f.rare)
+			p.writeField(f.within("rare"), f.number, p.shapeOf(f))
+			p.line("}")
+		})
 	}
 	p.line("}")
 }

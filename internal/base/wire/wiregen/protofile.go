@@ -57,7 +57,7 @@ func snakeCase(name string) string {
 }
 
 func (p *printer) protoField(indent string, f field, s *shape) {
-	name := snakeCase(cmp.Or(f.name, "value"))
+	name := snakeCase(cmp.Or(f.name, f.rare, "value"))
 	switch {
 	case s.form == table:
 		p.protoField(indent, f, s.inner)
@@ -75,7 +75,7 @@ func (p *printer) protoField(indent string, f field, s *shape) {
 }
 
 func (p *printer) protoColumn(indent string, f field, s *shape) {
-	name := cmp.Or(f.name, "value")
+	name := cmp.Or(f.name, f.rare, "value")
 	if s.form == number {
 		note := ""
 		if s.delta {

@@ -85,7 +85,7 @@ func (g *generator) allNumbers(row *shape) bool {
 	return row.message != nil && !slices.ContainsFunc(row.message.fields, func(f field) bool {
 		c := g.column(row, f)
 		reachable := f.at.Exported() || f.at.Pkg() == row.message.name.Pkg()
-		return !reachable || f.needed || c.form != number && (c.form != nested || !g.allNumbers(c))
+		return !reachable || f.needed || f.rare != "" || c.form != number && (c.form != nested || !g.allNumbers(c))
 	})
 }
 

@@ -39,6 +39,25 @@ type Everything struct {
 	Asked   []Cell   `wire:"25,needs5"`
 	Cells   []Cell   `wire:"26,columns"`
 	Scratch int      `wire:"-"`
+
+	Seldom wire.Rare[Cell]    `wire:"27"`
+	Few    wire.Rare[[]int32] `wire:"29,since5"`
+	Spread wire.Rare[Spread]  `wire:"flat"`
+}
+
+// Spread has fields that are written among those of Everything.
+type Spread struct {
+	Count int32 `wire:"28"`
+	Inner Cell  `wire:"30,since5"`
+}
+
+// Plainly has the rare fields of Everything, in place.
+type Plainly struct {
+	Level  wire.Level `wire:"1"`
+	Seldom Cell       `wire:"27"`
+	Count  int32      `wire:"28"`
+	Few    []int32    `wire:"29,since5"`
+	Inner  Cell       `wire:"30,since5"`
 }
 
 // Cell has gained a field.

@@ -15,7 +15,9 @@ func WireMessages() []wire.Message {
 		new(Everything),
 		new(Index),
 		new(Line),
+		new(Plainly),
 		new(Ring),
+		new(Spread),
 		new(Tree),
 	}
 }
@@ -268,6 +270,38 @@ func (m *Everything) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if rare := wire.Held(m.Seldom); rare != nil {
+		{
+			at := w.Enter(27)
+			rare.WriteWire(w)
+			w.Leave(27, at)
+		}
+	}
+	if rare := wire.Held(m.Spread); rare != nil {
+		if rare.Count != 0 {
+			w.Int(28, int64(rare.Count))
+		}
+	}
+	if w.Has(5) {
+		if rare := wire.Held(m.Few); rare != nil {
+			if len((*rare)) > 0 {
+				at := w.Begin(29)
+				for i := range *rare {
+					w.PutInt(int64((*rare)[i]))
+				}
+				w.End(at)
+			}
+		}
+	}
+	if w.Has(5) {
+		if rare := wire.Held(m.Spread); rare != nil {
+			{
+				at := w.Enter(30)
+				rare.Inner.WriteWire(w)
+				w.Leave(30, at)
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -391,6 +425,21 @@ func (m *Everything) ReadWire(r *wire.Reader) {
 				}
 			}
 			r.Leave(end)
+		case 27:
+			end := r.Enter()
+			wire.Open(&m.Seldom).ReadWire(r)
+			r.Leave(end)
+		case 28:
+			wire.ReadInt(r, &wire.Open(&m.Spread).Count)
+		case 29:
+			rows := wire.Extend(wire.Open(&m.Few), r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		case 30:
+			end := r.Enter()
+			wire.Open(&m.Spread).Inner.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -424,6 +473,9 @@ func (m *Everything) ClearWire() {
 	wire.Zero(&m.Extra)
 	wire.Zero(&m.Asked)
 	wire.Zero(&m.Cells)
+	wire.Zero(&m.Seldom)
+	wire.Zero(&m.Spread)
+	wire.Zero(&m.Few)
 }
 
 // FinishWire is for package wire.
@@ -498,6 +550,70 @@ func (m *Line) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Plainly) WriteWire(w *wire.Writer) {
+	defer w.LeaveLevel(w.EnterLevel(m.Level))
+	{
+		at := w.Enter(27)
+		m.Seldom.WriteWire(w)
+		w.Leave(27, at)
+	}
+	if m.Count != 0 {
+		w.Int(28, int64(m.Count))
+	}
+	if w.Has(5) {
+		if len(m.Few) > 0 {
+			at := w.Begin(29)
+			for i := range m.Few {
+				w.PutInt(int64(m.Few[i]))
+			}
+			w.End(at)
+		}
+	}
+	if w.Has(5) {
+		{
+			at := w.Enter(30)
+			m.Inner.WriteWire(w)
+			w.Leave(30, at)
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Plainly) ReadWire(r *wire.Reader) {
+	r.Level(&m.Level)
+	for r.More() {
+		switch r.Field() {
+		case 27:
+			end := r.Enter()
+			m.Seldom.ReadWire(r)
+			r.Leave(end)
+		case 28:
+			wire.ReadInt(r, &m.Count)
+		case 29:
+			rows := wire.Extend(&m.Few, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		case 30:
+			end := r.Enter()
+			m.Inner.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Plainly) ClearWire() {
+	m.Level = 0
+	m.Seldom.ClearWire()
+	wire.Zero(&m.Count)
+	wire.Zero(&m.Few)
+	m.Inner.ClearWire()
+}
+
+// WriteWire is for package wire.
 func (m *Ring) WriteWire(w *wire.Writer) {
 }
 
@@ -513,6 +629,42 @@ func (m *Ring) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *Ring) ClearWire() {
+}
+
+// WriteWire is for package wire.
+func (m *Spread) WriteWire(w *wire.Writer) {
+	if m.Count != 0 {
+		w.Int(28, int64(m.Count))
+	}
+	if w.Has(5) {
+		{
+			at := w.Enter(30)
+			m.Inner.WriteWire(w)
+			w.Leave(30, at)
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Spread) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 28:
+			wire.ReadInt(r, &m.Count)
+		case 30:
+			end := r.Enter()
+			m.Inner.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Spread) ClearWire() {
+	wire.Zero(&m.Count)
+	m.Inner.ClearWire()
 }
 
 // WriteWire is for package wire.
