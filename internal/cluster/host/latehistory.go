@@ -10,7 +10,7 @@ import (
 // siftHistory returns a history less the values that later requests have given, and counts the readings that those stood for.
 func (t *takenReadings) siftHistory(h grid.History, by origin) (_ grid.History, late int) {
 	meter := source{h.Transformer, meterLoad, ""}
-	h.Overtaken = slices.ContainsFunc(t.series[meter], func(other takenSeries) bool { return other.overtakes(by) && other.imported })
+	h.Overtaken = slices.ContainsFunc(t.open(meter), func(other takenSeries) bool { return other.overtakes(by) && other.imported })
 	load, lost := siftSeries(t, meter, &h, h.Load, by)
 	for _, i := range lost {
 		late += h.ReadingsIn(i)

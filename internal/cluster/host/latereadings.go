@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,9 +67,12 @@ func (p period) overlaps(other period) bool {
 
 // takenReadings is what the owners of one shard have lately been given, as far as this node knows.
 type takenReadings struct {
-	mu     sync.Mutex
-	series map[source][]takenSeries
-	swept  time.Duration
+	mu      sync.Mutex
+	shelves map[shelf][]alikeSeries
+	swept   time.Duration
+	// opened has the series that the request in hand has taken off their shelves, in order.
+	opened map[source][]takenSeries
+	order  []source
 	// touched has the series that the request in hand has given.
 	touched []source
 	// recalled is the last epoch for which the servers have been asked.
@@ -115,23 +117,12 @@ func (t *takenReadings) sift(request *owner.Request, sent sending, now time.Dura
 		street.Overtaken = !t.take(source{street.Transformer, houseLoad, ""}, always, by)
 	}
 	for _, of := range t.touched {
-		if i := slices.IndexFunc(t.series[of], func(s takenSeries) bool { return s.origin == by }); i >= 0 {
-			taken = append(taken, t.series[of][i].asNote(of, now))
+		if i := slices.IndexFunc(t.opened[of], func(s takenSeries) bool { return s.origin == by }); i >= 0 {
+			taken = append(taken, t.opened[of][i].asNote(of, now))
 		}
 	}
-	t.touched = nil
+	t.shelve()
 	return late, taken
-}
-
-// sweep forgets the series that have had no request lately, since each device has some.
-func (t *takenReadings) sweep(now time.Duration) {
-	if now-t.swept < feedsRemembered {
-		return
-	}
-	t.swept = now
-	maps.DeleteFunc(t.series, func(_ source, all []takenSeries) bool {
-		return !slices.ContainsFunc(all, func(s takenSeries) bool { return now-s.sent <= feedsRemembered })
-	})
 }
 
 // Feed is Ask for readings or history, which must not replace those of a later request.

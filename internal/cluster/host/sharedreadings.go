@@ -45,10 +45,14 @@ func (t *takenReadings) tell(now time.Duration) *takenNotes {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	told := new(takenNotes)
-	for of, all := range t.series {
-		for i := range all {
-			if now-all[i].sent <= feedsRemembered {
-				told.Notes = append(told.Notes, all[i].asNote(of, now))
+	for on, all := range t.shelves {
+		for _, alike := range all {
+			for _, device := range alike.devices {
+				for i := range alike.known {
+					if s := &alike.known[i]; now-s.sent <= feedsRemembered {
+						told.Notes = append(told.Notes, s.asNote(source{on.transformer, on.kind, device}, now))
+					}
+				}
 			}
 		}
 	}
@@ -62,14 +66,14 @@ func (t *takenReadings) hear(told *takenNotes, now time.Duration) {
 	for _, n := range told.Notes {
 		of, by := source{n.Transformer, n.Kind, n.Device}, origin{now - told.Age - n.Age, n.RequestID, n.Imported}
 		// Several servers may tell of one request, each a little late.
-		if i := slices.IndexFunc(t.series[of], func(s takenSeries) bool { return s.requestID == by.requestID && (s.sent-by.sent).Abs() < recallTimeout }); i >= 0 {
-			by = t.series[of][i].origin
+		if i := slices.IndexFunc(t.open(of), func(s takenSeries) bool { return s.requestID == by.requestID && (s.sent-by.sent).Abs() < recallTimeout }); i >= 0 {
+			by = t.open(of)[i].origin
 		}
 		for i := 1; i < len(n.Bounds); i += 2 {
 			t.note(of, period{n.Bounds[i-1], n.Bounds[i]}, by)
 		}
 	}
-	t.touched = nil
+	t.shelve()
 }
 
 // recallTaken does that asking, once for each lease.

@@ -38,7 +38,7 @@ func (s *takenSeries) add(p period) {
 
 // take notes that a request has given an interval of a series, unless a later one has given it.
 func (t *takenReadings) take(of source, p period, by origin) bool {
-	if slices.ContainsFunc(t.series[of], func(other takenSeries) bool { return other.overtakes(by) && other.covers(p) }) {
+	if slices.ContainsFunc(t.open(of), func(other takenSeries) bool { return other.overtakes(by) && other.covers(p) }) {
 		return false
 	}
 	t.note(of, p, by)
@@ -46,7 +46,7 @@ func (t *takenReadings) take(of source, p period, by origin) bool {
 }
 
 func (t *takenReadings) note(of source, p period, by origin) {
-	known := t.series[of]
+	known := t.open(of)
 	own := slices.IndexFunc(known, func(other takenSeries) bool { return other.origin == by })
 	if own < 0 {
 		known = slices.DeleteFunc(known, func(other takenSeries) bool { return by.sent-other.sent > feedsRemembered })
@@ -55,10 +55,8 @@ func (t *takenReadings) note(of source, p period, by origin) {
 		}
 		own = sort.Search(len(known), func(i int) bool { return known[i].sent > by.sent })
 		known = slices.Insert(known, own, takenSeries{origin: by})
-		if t.series == nil {
-			t.series = map[source][]takenSeries{}
-		}
-		t.series[of], t.touched = known, append(t.touched, of)
+		t.keepOpen(of, known)
+		t.touched = append(t.touched, of)
 	}
 	known[own].add(p)
 }
