@@ -98,6 +98,7 @@ func run(ctx context.Context, dir string, log *slog.Logger, opened func(*backend
 	routes.Handle("GET /metrics", requireRole(b, schema.RoleMetrics, n.metrics(gatewayCollector{devices}, serverCollector{b}, alarmCollector{b}, eventCollector{b}, liveCollector{b})))
 	routes.Handle(profilesPath, requireRole(b, schema.RoleAdmin, requireMajority(b, profiles())))
 	routes.Handle("GET "+CommitsPath, requireRole(b, schema.RoleAdmin, requireMajority(b, commits(b.Server))))
+	routes.Handle("GET "+RecordPath, requireRole(b, schema.RoleAdmin, requireMajority(b, recordCopies(b))))
 	stopHTTP, err := n.serveHTTP(routes)
 	if err != nil {
 		return err

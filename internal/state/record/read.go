@@ -44,15 +44,19 @@ type Correction struct {
 
 // Read streams the selected entries to yield, holding one block in memory at a time.
 func (s *Selection) Read(scan Scanner, yield func(schema.Entry) error) error {
-	if s.Last == 0 {
-		return nil
-	}
-	visit := func(key, value []byte) error {
+	return s.rows(scan, func(key, value []byte) error {
 		var block Block
 		if err := wire.Decode(value, &block); err != nil {
 			return fmt.Errorf("record row %x: %w", key, err)
 		}
 		return s.Expand(&block, yield)
+	})
+}
+
+// rows visits the stored blocks that may hold selected entries.
+func (s *Selection) rows(scan Scanner, visit func(key, value []byte) error) error {
+	if s.Last == 0 {
+		return nil
 	}
 	if s.Transformers == nil {
 		return s.scanDays(scan, visit)

@@ -79,42 +79,65 @@ func (h *house) nearsStrips(owed float64) bool {
 // stay follows a house through a plan.
 type stay struct {
 	*house
-	caps, discharge protocol.Schedule // from the step in force on
+	caps, discharge cursor
 	owed            float64
 	begins          protocol.Minute // when its first cap does
 }
 
 func (h *house) under(plan *protocol.Plan, owed float64) stay {
+	s := stay{house: h, owed: owed, caps: cursor{next: math.MinInt32}, discharge: cursor{next: math.MinInt32}}
 	if plan.Hold.Any() {
-		return stay{house: h, owed: owed} // its caps bind nothing
+		return s // its caps bind nothing
 	}
-	s := stay{house: h, caps: plan.Caps, discharge: plan.Discharge, owed: owed}
-	if len(plan.Caps) > 0 {
+	if s.caps.rest, s.discharge.rest = plan.Caps, plan.Discharge; len(plan.Caps) > 0 {
 		s.begins = plan.Caps[0].From
 	}
 	return s
 }
 
-func valueAt(rest *protocol.Schedule, m protocol.Minute) protocol.Watts {
-	for len(*rest) > 1 && (*rest)[1].From <= m {
-		*rest = (*rest)[1:]
+// cursor reads a schedule at minutes that never go back. Judging a large run is mostly this.
+type cursor struct {
+	rest protocol.Schedule // from the step in force on
+	// value holds until next.
+	value protocol.Watts
+	next  protocol.Minute
+}
+
+func (c *cursor) at(m protocol.Minute) protocol.Watts {
+	if m >= c.next {
+		c.seek(m)
 	}
-	if len(*rest) == 0 || (*rest)[0].From > m {
-		return protocol.Free
+	return c.value
+}
+
+func (c *cursor) seek(m protocol.Minute) {
+	for len(c.rest) > 1 && c.rest[1].From <= m {
+		c.rest = c.rest[1:]
 	}
-	return (*rest)[0].Watts
+	c.value, c.next = protocol.Free, math.MaxInt32
+	later := c.rest
+	if len(later) > 0 && later[0].From <= m {
+		c.value, later = later[0].Watts, later[1:]
+	}
+	if len(later) > 0 {
+		c.next = later[0].From
+	}
 }
 
 // live lets minute m pass, and returns its cap, and what the device draws in it to catch up.
 func (s *stay) live(m protocol.Minute) (limit protocol.Watts, catchingUp float64) {
-	limit = valueAt(&s.caps, m)
-	supplied := valueAt(&s.discharge, m)
+	limit = s.caps.at(m)
+	supplied := s.discharge.at(m)
 	if supplied > 0 {
 		s.owed += min(float64(supplied), s.rated) * 9 / 8
 	}
 	switch {
 	case limit != protocol.Free:
-		if s.owed += s.loses - min(float64(limit), s.rated); valueAt(&s.caps, m+1) == protocol.Free {
+		granted := float64(limit)
+		if granted > s.rated { // min is slower, for the sake of NaN
+			granted = s.rated
+		}
+		if s.owed += s.loses - granted; s.caps.at(m+1) == protocol.Free {
 			s.owed = max(s.owed, 15*s.gains)
 		}
 	case supplied > 0 || s.owed <= 0:
@@ -170,24 +193,25 @@ type demand struct {
 // Minutes after the end of the result have only its normal draw. Grace is taken off each spell of catching up.
 func (h *house) worstOf(minutes []demand, plan *protocol.Plan, owed, grace float64, from protocol.Minute) []demand {
 	s, end, known := h.under(plan, min(owed, h.deepest)), max(plan.End(), plan.Hold.WarmBy), len(minutes)
-	slack := grace * h.gains
+	slack, holds := grace*h.gains, plan.Hold.Any()
+	stripsSlack, surelyStrips := h.gains+h.strips/3, h.cold+grace*(h.gains+h.strips)
 	for m := from; m <= max(end, from) || s.owed > 0 || int(m-from) < known; m++ {
 		// Rounding can give the strips one minute more, which makes up for several without them.
-		if grace > 0 && (h.wasCold || h.nearsStrips(s.owed)) {
-			slack = max(slack, h.gains+h.strips/3)
+		if grace > 0 && slack < stripsSlack && (h.wasCold || h.nearsStrips(s.owed)) {
+			slack = stripsSlack
 		}
 		limit, catchingUp := s.live(m)
 		if s.owed < slack {
 			catchingUp = 0
-		} else if grace > 0 && s.owed < h.cold+grace*(h.gains+h.strips) {
-			catchingUp = min(catchingUp, h.rated)
+		} else if grace > 0 && catchingUp > h.rated && s.owed < surelyStrips {
+			catchingUp = h.rated
 		}
 		s.mayBeHeldAfter(m)
 		turn, load := float64(max(limit, 0)), h.normal
 		if limit != protocol.Free {
 			load = turn
 		}
-		if plan.Hold.Any() {
+		if holds {
 			turn, load = h.underHold(plan, m)
 		}
 		if int(m-from) == len(minutes) {

@@ -47,6 +47,12 @@ func newTally() Tally {
 	return Tally{LastPlanEnds: map[string]protocol.Minute{}, Armings: map[protocol.EventID][]Arming{}}
 }
 
+// Unread returns the findings on transformers whose record could not be read. Each is a gap, whatever it might have held.
+func Unread(at protocol.Instant, transformers int, cause error) *Tally {
+	finding := fmt.Sprintf("%s the record of %d transformers could not be read: %v", stamp(at), transformers, cause)
+	return &Tally{Violations: Violations{RecordGaps: transformers}, Findings: []string{finding}}
+}
+
 // Merge returns the sum of the tallies.
 func Merge(tallies ...*Tally) *Tally {
 	sum := newTally()

@@ -4,13 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"sync"
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/host"
-	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/server"
 	"northmere.example/rebound/protocol"
@@ -24,8 +22,7 @@ const (
 
 // commitWatch learns when acknowledgements were committed, which the record cannot say.
 type commitWatch struct {
-	web   *http.Client
-	token string
+	web *debugClient
 
 	mu sync.Mutex
 	// applied is when the first server is known to have applied each batch.
@@ -38,9 +35,8 @@ type batch struct {
 }
 
 func newCommitWatch(p *part) (*commitWatch, error) {
-	trust, err := identity.TrustTLS([]byte(p.Profile.CAPEM), identity.GatewayName)
-	web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust}, Timeout: commitsTimeout}
-	return &commitWatch{web: web, token: p.Profile.Token, applied: map[batch]protocol.Instant{}}, err
+	web, err := newDebugClient(p.Profile, commitsTimeout)
+	return &commitWatch{web: web, applied: map[batch]protocol.Instant{}}, err
 }
 
 // follow asks one server until the run ends, and once more after that.
@@ -58,17 +54,10 @@ func (w *commitWatch) follow(during context.Context, url string, every time.Dura
 }
 
 func (w *commitWatch) fetch(ctx context.Context, url string, since protocol.Instant) (commits []host.Commit, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s%s?since=%d", url, server.CommitsPath, since), nil)
-	if err != nil {
-		return nil, err
+	body, err := w.web.get(ctx, fmt.Sprintf("%s%s?since=%d", url, server.CommitsPath, since), nil)
+	if err == nil {
+		err = json.Unmarshal(body, &commits)
 	}
-	request.Header.Set("Authorization", "Bearer "+w.token)
-	response, err := w.web.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	err = json.NewDecoder(response.Body).Decode(&commits)
 	return commits, err
 }
 

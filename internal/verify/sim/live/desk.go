@@ -98,11 +98,17 @@ func (d *desk) close(ctx context.Context, agenda *scenario.Agenda) (*judge.Run, 
 	run := d.operator.Log(agenda)
 	run.Mode, run.Strategy, run.NoMajority = Mode, judge.StrategyLedger, d.noMajority
 	run.Commits = d.commits.times()
-	actions, err := whole(ctx, d.admin.Record, schema.RecordQuery{})
-	if err == nil {
-		run.Final, err = operator.Account(ctx, d.admin, actions)
+	err := d.record.persist(ctx, func(int) error {
+		actions, err := whole(ctx, d.admin.Record, schema.RecordQuery{})
+		if err == nil {
+			run.Final, err = operator.Account(ctx, d.admin, actions)
+		}
+		return err
+	})
+	if err != nil { // the judge then finds every answered call lost
+		run.NotRun = append(run.NotRun, "reading the dispatcher's account of its events: "+err.Error())
 	}
-	return run, err
+	return run, nil
 }
 
 // watchMajority notes when the servers have no majority. Where this run causes the

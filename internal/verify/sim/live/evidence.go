@@ -3,6 +3,7 @@ package live
 import (
 	"cmp"
 	"context"
+	"io"
 	"maps"
 	"reflect"
 	"slices"
@@ -14,13 +15,13 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// evidence joins a street's own log with the dispatcher's record.
+// evidence joins the log of one of a street's circles with the dispatcher's record.
 type evidence struct {
 	*street
+	log, recorded []judge.Entry
 	// acknowledged holds when each device first told of each version.
 	acknowledged map[deviceVersion]protocol.Instant
 	inRecord     map[deviceVersion]bool
-	recorded     []judge.Entry
 }
 
 type deviceVersion struct {
@@ -28,13 +29,8 @@ type deviceVersion struct {
 	version protocol.Version
 }
 
-func (s *street) judge(ctx context.Context, into *judge.Judge) (*judge.Tally, error) {
-	e := evidence{street: s, acknowledged: map[deviceVersion]protocol.Instant{}, inRecord: map[deviceVersion]bool{}}
-	for _, entry := range s.log {
-		if entry.Kind == judge.Acknowledged || entry.Kind == judge.Declined {
-			e.acknowledged[deviceVersion{entry.Device, entry.Version}] = entry.At
-		}
-	}
+// judge reads all of the street's record, and then judges one circle at a time, since entries take ten times the room once decoded.
+func (s *street) judge(ctx context.Context, history io.Writer) (*judge.Tally, error) {
 	ledgers := map[string]bool{}
 	for _, t := range s.transformers {
 		ledgers[world.TransformerID(t)] = true
@@ -42,31 +38,60 @@ func (s *street) judge(ctx context.Context, into *judge.Judge) (*judge.Tally, er
 	for _, home := range s.part.world.Fleet(s.transformers).Homes {
 		ledgers[home.Transformer] = true // where the utility's map puts it
 	}
-	for _, transformer := range slices.Sorted(maps.Keys(ledgers)) {
-		if err := e.readRecord(ctx, transformer); err != nil {
+	records, failure := s.part.record.read(ctx, slices.Sorted(maps.Keys(ledgers)))
+	var tallies []*judge.Tally
+	if failure != nil {
+		tallies = append(tallies, judge.Unread(s.part.world.Start, len(ledgers)-len(records), failure))
+	}
+	played := len(s.log)
+	s.homes.Finish()
+	e := evidence{street: s, acknowledged: map[deviceVersion]protocol.Instant{}, inRecord: map[deviceVersion]bool{}}
+	for _, c := range s.circles(records) {
+		tally, err := e.judgeCircle(c, played, judge.NewJudge(history))
+		if tallies = append(tallies, tally); err != nil {
 			return nil, err
 		}
 	}
-	e.addUnrecordedPlans()
-	slices.SortStableFunc(s.log, func(a, b judge.Entry) int { return cmp.Compare(a.At, b.At) })
-	s.log = append(s.log, e.recorded...)
-	s.homes.Finish()
-	for _, entry := range s.log {
-		into.Add(entry)
+	return judge.Merge(tallies...), nil
+}
+
+// judgeCircle gives a judge the entries of the run in order of time, then the record's, and then the closing ones, which follow played in the street's log.
+func (e *evidence) judgeCircle(c *circle, played int, into *judge.Judge) (*judge.Tally, error) {
+	e.log, e.recorded = e.log[:0], e.recorded[:0]
+	clear(e.acknowledged)
+	clear(e.inRecord)
+	closing, _ := slices.BinarySearch(c.logged, played)
+	for _, i := range c.logged[:closing] {
+		entry := &e.street.log[i]
+		if e.log = append(e.log, *entry); entry.Kind == judge.Acknowledged || entry.Kind == judge.Declined {
+			e.acknowledged[deviceVersion{entry.Device, entry.Version}] = entry.At
+		}
+	}
+	for _, r := range c.records {
+		e.addRecord(r.transformer, r.entries())
+	}
+	e.addUnrecordedPlans(c.ports)
+	slices.SortStableFunc(e.log, func(a, b judge.Entry) int { return cmp.Compare(a.At, b.At) })
+	for _, entries := range [][]judge.Entry{e.log, e.recorded} {
+		for _, entry := range entries {
+			into.Add(entry)
+		}
+	}
+	for _, i := range c.logged[closing:] {
+		into.Add(e.street.log[i])
 	}
 	return into.Finish()
 }
 
-// readRecord logs one transformer's bookings. Every released plan counts as sent, since
+// addRecord logs one transformer's bookings. Every released plan counts as sent, since
 // one that went to a dead connection cannot be seen from here.
 //
 // A server's clock and this machine's can differ by more than a message takes,
 // so times are moved as little as keeps cause before effect: a booking follows
 // the acknowledgements committed before it, and precedes the arrival of its plans.
-func (e *evidence) readRecord(ctx context.Context, transformer string) error {
+func (e *evidence) addRecord(transformer string, entries []schema.Entry) {
 	var bookings []judge.Entry
 	var after protocol.Instant
-	entries, err := whole(ctx, e.part.admin.Record, schema.RecordQuery{Transformer: transformer})
 	for _, entry := range entries {
 		port, ours := e.portOf(entry.Device)
 		after = max(after, protocol.InstantOf(entry.At), e.acknowledged[deviceVersion{entry.Device, entry.Version}])
@@ -89,7 +114,6 @@ func (e *evidence) readRecord(ctx context.Context, transformer string) error {
 	backdate(bookings, e.arrivalOf)
 	// The cluster goes on planning while its record is read.
 	e.log = append(e.log, slices.DeleteFunc(bookings, func(b judge.Entry) bool { return b.At >= e.part.world.End })...)
-	return err
 }
 
 // arrivalOf returns when a booking's plan reached its device.
@@ -130,9 +154,9 @@ func backdate(bookings []judge.Entry, arrival func(judge.Entry) (protocol.Instan
 }
 
 // addUnrecordedPlans logs the plans that arrived and are missing from the record, or differ there.
-func (e *evidence) addUnrecordedPlans() {
-	for port := range e.lines {
-		d := e.homes.Device(world.Port(port))
+func (e *evidence) addUnrecordedPlans(ports []world.Port) {
+	for _, port := range ports {
+		d := e.homes.Device(port)
 		for _, came := range e.lines[port].arrived {
 			if !e.inRecord[deviceVersion{d.ID(), came.plan.Version}] {
 				transformer := world.TransformerID(e.part.world.TransformerOf(d.Home()))

@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
 
 	"northmere.example/rebound/internal/verify/judge"
 )
@@ -40,26 +43,37 @@ func SavePart(p Part, run *judge.Run, tally *judge.Tally) error {
 
 // MergeParts reads what SavePart wrote under the given directories. Every part must be there, once.
 func MergeParts(dirs ...string) (run *judge.Run, tallies []*judge.Tally, err error) {
+	var paths []string
 	for _, dir := range dirs {
-		paths, err := filepath.Glob(filepath.Join(dir, partsDir, "*.json.gz"))
+		found, err := filepath.Glob(filepath.Join(dir, partsDir, "*.json.gz"))
 		if err != nil {
 			return nil, nil, err
 		}
-		for _, path := range paths {
-			o, err := readOutcome(path)
-			if err != nil {
-				return nil, nil, fmt.Errorf("%s: %w", path, err)
+		paths = append(paths, found...)
+	}
+	outcomes := make([]outcome, len(paths))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, path := range paths {
+		group.Go(func() (err error) {
+			if outcomes[i], err = readOutcome(path); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
 			}
-			if tallies == nil {
-				tallies = make([]*judge.Tally, o.Count)
-			}
-			if o.Count != len(tallies) || tallies[o.Index] != nil {
-				return nil, nil, fmt.Errorf("%s is from another run, or is there twice", path)
-			}
-			tallies[o.Index] = o.Tally
-			if o.Run != nil {
-				run = o.Run
-			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	for i, o := range outcomes {
+		if tallies == nil {
+			tallies = make([]*judge.Tally, o.Count)
+		}
+		if o.Count != len(tallies) || tallies[o.Index] != nil {
+			return nil, nil, fmt.Errorf("%s is from another run, or is there twice", paths[i])
+		}
+		if tallies[o.Index] = o.Tally; o.Run != nil {
+			run = o.Run
 		}
 	}
 	for i, tally := range tallies {

@@ -56,6 +56,7 @@ type part struct {
 	past    past
 	clock   clock.Clock
 	admin   *client.Client
+	record  *recordReader
 	streets []*street
 	meters  *meterFeed
 	// servers is nil unless this process started the cluster.
@@ -79,6 +80,10 @@ func (p *part) run(ctx context.Context) (run *judge.Run, tally *judge.Tally, err
 	}
 	defer p.admin.Close()
 	p.admin.Prefer(p.server())
+	if p.record, err = newRecordReader(p); err != nil {
+		return nil, nil, err
+	}
+	defer p.record.web.CloseIdleConnections()
 	var room *desk
 	if p.Index == 0 {
 		// Real hosts would have a time service, which knows nothing of a simulated clock.
@@ -107,7 +112,9 @@ func (p *part) run(ctx context.Context) (run *judge.Run, tally *judge.Tally, err
 	if err != nil {
 		return nil, nil, err
 	}
-	tally, err = p.judge(ctx)
+	if tally, err = p.judge(ctx); err == nil && p.servers != nil {
+		err = ctx.Err() // only a part of a larger run is worth keeping when interrupted
+	}
 	return run, tally, err
 }
 
@@ -258,7 +265,7 @@ func (p *part) judge(ctx context.Context) (*judge.Tally, error) {
 				defer file.Close()
 				history = file
 			}
-			tallies[i], err = s.judge(ctx, judge.NewJudge(history))
+			tallies[i], err = s.judge(ctx, history)
 			return err
 		})
 	}
