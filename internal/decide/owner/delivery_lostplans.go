@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/reconcile"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
@@ -80,7 +81,7 @@ func (o *Owner) fenceAbove(slot grid.Slot, seen protocol.Version) {
 }
 
 // liftStranded lifts the plan of one excluded home on a transformer, if its withdrawal could not be booked or did not arrive in time.
-// One that needs heat goes whatever room there is, and its neighbours then make some. Any other goes only from a timed hold, or from beside lost plans.
+// One that must be freed goes whatever room there is, and its neighbours then make some. Any other goes only from a timed hold, or from beside lost plans.
 func (o *Owner) liftStranded(index int32) {
 	t, now := &o.transformers[index], o.commandTime().Minute()
 	if o.timeInDoubt() {
@@ -98,9 +99,12 @@ func (o *Owner) liftStranded(index int32) {
 			}
 			lost := !silent && o.state.Devices[m.Slot].UnsureUntil == 0 && o.elapsed(m.since, protocol.OneMinute)
 			// A lift names no minutes, so a medical home waits for a doubted clock only as long as that usually takes.
-			if o.state.NeedsHeat(m.Slot, now) && (lost || !o.suspect) || lost && !o.timeInDoubt() && o.hasRoomToLift(index, m.Slot, now) {
-				o.lift(m.Slot, &o.contacts[m.Slot])
-				return
+			must := reconcile.MustFree(o.state, m.Slot, now)
+			if must && (lost || !o.suspect) || lost && !o.timeInDoubt() && o.hasRoomToLift(index, m.Slot, now) {
+				// Homes that have overridden do not queue, since each is promised a quarter of an hour.
+				if o.lift(m.Slot, &o.contacts[m.Slot]); !must || o.state.NeedsHeat(m.Slot, now) {
+					return
+				}
 			}
 		}
 	}

@@ -42,6 +42,8 @@ type backlog struct {
 	waves             int
 	// crampedIn is the last minute in which no stranded device could be lifted.
 	crampedIn protocol.Minute
+	// releasing has the thermostats whose releases may be on their way to the log.
+	releasing []releasing
 }
 
 // mark is a device in which some change is not in force.
@@ -287,7 +289,7 @@ func (o *Owner) simulateHolds(index int32) *planner.TimedStreet {
 		return new(planner.TimedStreet)
 	}
 	return planner.NewTimedStreet(outlook, planner.Distrust(expected, outlook.Start, &o.transformers[index].trusted), now, func(slot grid.Slot) (hold protocol.Hold) {
-		if a := o.state.Account(slot); a != nil && a.Newest() != nil && o.state.Devices[slot].OverriddenUntil <= now {
+		if a := o.state.Account(slot); a != nil && a.Newest() != nil && o.state.Devices[slot].OverriddenUntil <= now && !o.isReleasing(index, slot) {
 			hold = a.Newest().Hold
 		}
 		return hold
@@ -358,6 +360,7 @@ func (o *Owner) withSilence(change shard.Change) shard.Change {
 					release.Silent = append(release.Silent, o.state.Devices[a.Slot].ID)
 				}
 			}
+			release.Overloads = len(release.Removals) > 0 && !o.releaseHolds(home, release.Force)
 		}
 		return &release
 	case *shard.Update:

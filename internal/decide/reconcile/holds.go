@@ -3,6 +3,7 @@ package reconcile
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
@@ -21,6 +22,12 @@ func (r *Reconciler) changeFrom(a *ledger.Account, writes protocol.Minute) proto
 		leeway = r.Leeway(a.Slot)
 	}
 	return r.Now + leeway.Lead(writes)
+}
+
+// MustFree reports whether a device is lifted whatever room there is: it needs heat, or it has a timed hold in a home that has overridden.
+// An override wins for the whole home, and timed neighbours cannot make room for it in time. Below level 8, replicas lift only the first.
+func MustFree(s *shard.State, slot grid.Slot, now protocol.Minute) bool {
+	return s.NeedsHeat(slot, now) || s.Level.Has(wire.Format8) && s.HeldBesideOverride(slot, now)
 }
 
 // endHolds adds a plan to the wave for each timed hold that lies outside its permit, or would pass a floor that has been tightened.
@@ -43,7 +50,7 @@ func (r *Reconciler) endHolds() {
 		switch unwanted := atOnce || plan.CutEnd < old.CutEnd && plan.CutEnd <= old.Hold.From; {
 		case unwanted && old.Hold.From >= r.changeFrom(a, 1):
 			r.try(i, &protocol.Plan{Events: plan.Events, CutEnd: min(plan.CutEnd, r.Now)})
-		case r.State.NeedsHeat(a.Slot, r.Now) || len(a.Unanswered()) > 0: // its owner lifts the first with no booking, and a bridge keeps one write open
+		case MustFree(r.State, a.Slot, r.Now) || len(a.Unanswered()) > 0: // its owner lifts the first with no booking, and a bridge keeps one write open
 		case atOnce:
 			r.endSooner(i, &plan)
 		case tooDeep:

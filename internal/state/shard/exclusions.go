@@ -88,10 +88,10 @@ func (s *State) HeldThoughExempt(slot grid.Slot, now protocol.Minute) bool {
 	})
 }
 
-// HeldBesideOverride is HeldThoughExempt for a home whose resident has overridden another of its devices.
+// HeldBesideOverride reports whether a timed hold may outlast a write, in a home whose resident has overridden another of its devices.
 func (s *State) HeldBesideOverride(slot grid.Slot, now protocol.Minute) bool {
 	return s.anyPlan(slot, func(plan *protocol.Plan) bool {
-		return plan.Hold.Until > now+longHold && s.OverriddenBeside(slot, max(now, plan.Start()))
+		return plan.Hold.Until > now+protocol.WriteTime && s.OverriddenBeside(slot, max(now, plan.Start()))
 	})
 }
 

@@ -27,7 +27,7 @@ type Fence struct {
 	Slots []grid.Slot `wire:"1"`
 	// Ahead has those that have seen a later generation than the shard's. They would ignore its versions, so theirs go on from there.
 	Ahead []Seen `wire:"160"`
-	// Removals has one for each of Slots that may have a timed hold. Such a one is also freed if it is HeldBesideOverride.
+	// Removals has one for each of Slots that may have a timed hold. Such a one is also freed if it is HeldBesideOverride, as if it needed heat.
 	Removals []Removal `wire:"890,since8"`
 }
 
@@ -56,7 +56,7 @@ func (f *Fence) apply(a *applier) error {
 		if beside || a.HeldThoughExempt(slot, a.now) {
 			adoptBy = max(adoptBy, a.now+RemovalWindow)
 		}
-		if t := a.Transformers[a.Devices[slot].Transformer]; a.NeedsHeat(slot, a.now) {
+		if t := a.Transformers[a.Devices[slot].Transformer]; beside || a.NeedsHeat(slot, a.now) {
 			adoptBy = max(adoptBy, a.heldUntil(slot))
 			t.UnbookedUntil = max(t.UnbookedUntil, adoptBy)
 			a.changed(a.Devices[slot].Transformer)

@@ -35,6 +35,8 @@ type FreeHome struct {
 	Forecast ledger.Booking `wire:"140"`
 	// Removals has one for each thermostat on its transformer that may have a timed hold.
 	Removals []Removal `wire:"890,since8"`
+	// Overloads says that the owner's simulation of the transformer has no room for the home's timed thermostats to catch up.
+	Overloads bool `wire:"891,since8"`
 }
 
 func (f *FreeHome) apply(a *applier) error {
@@ -161,6 +163,10 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 		return schema.Errorf(schema.Conflict, "releasing home %s would take %.1f kW on transformer %s in %d minutes, with homes that are free or silent, "+
 			"where its limit of %.1f kW leaves %.1f kW even with every reachable neighbour held off; wait for earlier releases to catch up, or force it",
 			f.Home, full.Load.KW(), t.ID, full.Minute-a.now, t.Limit.KW(), max(0, full.Room).KW())
+	}
+	if f.Overloads && len(slots) > 0 {
+		return schema.Errorf(schema.Conflict, "releasing home %s could take transformer %s past its limit of %.1f kW, beside the timed thermostats that are "+
+			"catching up or yet to restart; opt the home out, which frees it as soon as there is room, or force it", f.Home, t.ID, t.Limit.KW())
 	}
 	return nil
 }

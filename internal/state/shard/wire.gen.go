@@ -2071,6 +2071,11 @@ func (m *FreeHome) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(8) {
+		if m.Overloads {
+			w.Bool(891, bool(m.Overloads))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2102,6 +2107,8 @@ func (m *FreeHome) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 891:
+			wire.ReadBool(r, &m.Overloads)
 		default:
 			r.Skip()
 		}
@@ -2118,6 +2125,7 @@ func (m *FreeHome) ClearWire() {
 	wire.Zero(&m.Lost)
 	wire.Zero(&m.LostTurns)
 	wire.Zero(&m.Removals)
+	wire.Zero(&m.Overloads)
 }
 
 // WriteWire is for package wire.

@@ -239,3 +239,25 @@ timeline:
 			*result.OverLimitPct, result.AddedOverloadTransformers, result.PlanHours)
 	}
 }
+
+// Houses that are alike, and are freed together, go on to cycle together. Their ledgers alone have room for releases that overload half of these transformers.
+func TestRoundsOfReleasesWaitForRoomInTheSimulatedLoad(t *testing.T) {
+	text := allTimed + `
+seed: 3
+run: {start: d1 15:00, end: d1 20:30}
+weather: {outdoor_c_by_zone: {default: [{at: d1 12:00, c: -8}]}}
+grid: {feeders: [{name: elm, home_mix: heat_pumps, transformers: [{count: 4, kva: 42, homes_each: 12}]}]}
+home_model: {heat_loss_kw_per_c: 0.11, heat_capacity_kwh_per_c: 5, setpoint_c: 21, base_load_kw: 0.8,
+  base_load_x_by_hour: {0: 1, 24: 1}, base_load_minute_noise_pct: 2, base_load_pct_that_heats_home: 0}
+links: {unreachable_pct_at_any_time: 0}
+residents: {override_pct_per_event_hour: 0}
+timeline:
+- {at: d1 16:45, do: call_event, event: E1, start: d1 17:00, duration_min: 60, ask_kw_per_home: 3, rebound_ceiling_pct: 300}
+`
+	for m := 20; m <= 120; m += 10 {
+		text += fmt.Sprintf("- {at: d1 %d:%02d, do: release_homes, homes: 48}\n", 17+m/60, m%60)
+	}
+	if result := runTimed(t, text); *result.WorstLoadPct > 100 || result.PlanHours > 1.5 {
+		t.Errorf("a transformer reached %.0f%% of its limit, and homes were held for %.1f hours", *result.WorstLoadPct, result.PlanHours)
+	}
+}
