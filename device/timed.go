@@ -248,5 +248,9 @@ func (t *Timed) FillReport(timer protocol.Millis, r *protocol.Report) {
 	if t.Follower.FillReport(timer, r); r.Plan != nil && inferred(r.Plan) {
 		r.Plan = nil // it would understate the restart
 	}
+	// The thermostat has kept its clock. Servers that have all restarted may need that to confirm their own.
+	if r.At == 0 && t.cloudBegan != 0 {
+		r.At = t.cloudBegan.Add(timer)
+	}
 	r.RunTime, r.Indoor, r.Setpoint, r.Leeway.Lowest = t.reading.RunTime, t.reading.Indoor, t.reading.Setpoint, max(t.view.Lowest, 0)
 }

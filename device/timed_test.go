@@ -71,19 +71,19 @@ func TestATimedThermostatDeclinesCapsWithNoHold(t *testing.T) {
 	b.expect("with nothing that it could write", 0, 1, nil)
 }
 
-func TestAConfirmedTakeBackIsAnsweredAtOnceIfItsHoldIsFarOff(t *testing.T) {
+func TestAConfirmedTakeBackIsAnsweredAtOnce(t *testing.T) {
 	for _, c := range []struct {
 		tells  bool
 		notice protocol.Minute
 		held   protocol.Version
-	}{{true, 20, 2}, {true, 7, 1}, {false, 20, 1}} {
+	}{{true, 20, 2}, {true, 7, 2}, {true, -30, 2}, {false, 20, 1}} {
 		b := &bridged{t: t}
 		b.boot()
 		hold := protocol.Hold{From: timedFrom + c.notice, Until: timedFrom + 200, Offset: 150}
-		b.offer(&protocol.Plan{Version: 1, AdoptBy: hold.From, CutEnd: hold.From + 30, Hold: hold, Caps: hold.Caps(3000, hold.Until+30)})
+		b.offer(&protocol.Plan{Version: 1, AdoptBy: timedFrom + 7, CutEnd: hold.From + 30, Hold: hold, Caps: hold.Caps(3000, hold.Until+30)})
 		entry := device.Entry{Version: 1, Hold: hold, Ref: "r"}
 		b.offer(nil, entry)
-		b.Begin(b.timer, b.offer(&protocol.Plan{Version: 2, AdoptBy: hold.From}, entry))
+		b.Begin(b.timer, b.offer(&protocol.Plan{Version: 2, AdoptBy: max(hold.From, timedFrom+7)}, entry))
 		b.timer += 20 * protocol.Second
 		if b.See(b.timer, device.View{Asked: b.timer, Online: protocol.Hour, Tells: c.tells}); b.Held() != c.held {
 			t.Errorf("with %+v it holds %d", c, b.Held())

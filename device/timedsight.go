@@ -34,12 +34,16 @@ type Sighted struct {
 	// LeftBy is zero unless a removal of it has begun here, and is when that has landed or been lost. Shared says that another bridge may have begun one.
 	LeftBy protocol.Instant `json:"left_by,omitempty"`
 	Shared bool             `json:"shared,omitempty"`
+	// SeenIn is the last minute in which it was seen while a plan was unanswered, and no change could be waiting for the thermostat. It is zero if there was none.
+	SeenIn protocol.Minute `json:"seen_in,omitempty"`
 	// Outdated says that a newer one has been seen beside it.
 	Outdated bool `json:"outdated,omitempty"`
 	// GoneAt is when it was first seen gone, or zero. Replaced says that a newer one was there then, and Sudden that it had been seen less than overlap before.
 	GoneAt   protocol.Instant `json:"gone_at,omitempty"`
 	Replaced bool             `json:"replaced,omitempty"`
 	Sudden   bool             `json:"sudden,omitempty"`
+	// AbsentAt stands in for GoneAt, by the cloud's clock, until the time is known.
+	AbsentAt protocol.Instant `json:"absent_at,omitempty"`
 }
 
 func (s Sighted) entry() Entry { return Entry{Version: s.Version, Hold: s.Hold} }
@@ -100,24 +104,26 @@ func (t *Timed) missing() bool {
 func (t *Timed) undoesDismissal(timer protocol.Millis, e Entry) bool {
 	w := &t.memory.Writing
 	return t.compared && timer >= t.missingSince+Fresh && w.Writes > 0 && !w.Frees && !w.Missed && !inferred(w.Plan) &&
-		slices.ContainsFunc(t.memory.Sight.Holds, func(s Sighted) bool { return s.GoneAt != 0 && s.plain() && e.Hold.From < s.Hold.Until })
+		slices.ContainsFunc(t.memory.Sight.Holds, func(s Sighted) bool {
+			return s.GoneAt != 0 && s.plain() && e.Hold.From < s.Hold.Until && !t.explained(s)
+		})
 }
 
-// absence is the first view without a hold, if that came before the time was known. Replaced is as in Sighted.
-type absence struct {
-	timer    protocol.Millis
-	replaced bool
-}
-
-// keepAbsences notes the holds that the view lacks. They may have reached their own ends by the time that it can be compared.
-func (t *Timed) keepAbsences(timer protocol.Millis) {
-	absences := map[string]absence{}
-	for _, s := range t.memory.Sight.Holds {
-		if s.Ref != "" && !slices.ContainsFunc(t.view.Entries, func(e Entry) bool { return s.is(e, 0) }) {
-			absences[s.Ref] = cmp.Or(t.absences[s.Ref], absence{timer, t.view.hasNewer(s.Version)})
-		}
+// keepAbsences stores which holds the view lacks. They may have reached their own ends by the time that it can be compared.
+func (t *Timed) keepAbsences() {
+	v := &t.view
+	if name := t.memory.Sight.Thermostat; name != "" && name != v.Thermostat {
+		return
 	}
-	t.absences = absences
+	t.mark(func(s *Sighted) {
+		switch {
+		case s.Ref == "" || s.GoneAt != 0:
+		case slices.ContainsFunc(v.Entries, func(e Entry) bool { return s.is(e, 0) }):
+			s.AbsentAt = 0
+		case s.AbsentAt == 0:
+			s.AbsentAt, s.Replaced = v.At, v.hasNewer(s.Version)
+		}
+	})
 }
 
 // compare sets the view against what was seen before. It reports whether to send a report now.
@@ -136,6 +142,12 @@ func (t *Timed) compare(timer protocol.Millis) (reportNow bool) {
 			if s.Version == e.Version && (asked < s.LeftBy || v.Online < writeTime) { // a cloud may keep it for a thermostat that was away
 				seen.LeftBy = max(seen.LeftBy, s.LeftBy)
 			}
+			if s.is(e, now) {
+				seen.SeenIn = s.SeenIn
+			}
+		}
+		if t.Writing() != nil && v.Online >= writeTime {
+			seen.SeenIn = asked.Minute()
 		}
 		if !t.stray(e, now) {
 			holds = append(holds, seen)
@@ -146,28 +158,52 @@ func (t *Timed) compare(timer protocol.Millis) (reportNow bool) {
 			continue
 		}
 		if s.GoneAt == 0 {
-			s.GoneAt, s.Replaced, s.Sudden = at, v.hasNewer(s.Version), timer < t.suddenUntil && !s.Outdated
-			if first, found := t.absences[s.Ref]; found {
-				_, s.GoneAt = t.clock.bounds(first.timer)
-				s.Replaced = first.replaced
+			if s.Sudden = timer < t.suddenUntil && !s.Outdated; s.AbsentAt != 0 && v.At != 0 {
+				s.GoneAt = s.AbsentAt.Add(max(0, at.Sub(v.At))) // a slow cloud must not make it seem to have gone early
+			} else {
+				s.GoneAt, s.Replaced = at, v.hasNewer(s.Version)
 			}
-			if t.explained(s) {
+			if t.explained(s) && !t.suspect(s) {
 				continue
 			}
 			t.missingSince, reportNow = timer, true
 		}
 		holds = append(holds, s)
 	}
-	t.compared, t.suddenUntil, t.absences = true, v.Asked+overlap, nil
+	t.compared, t.suddenUntil = true, v.Asked+overlap
 	t.sight(holds, v.Thermostat)
 	return t.judge(timer) || reportNow
+}
+
+// ended reports whether a hold that is gone was due to go, whatever plans there have been since.
+func (t *Timed) ended(s Sighted) bool {
+	gone := s.GoneAt.Minute()
+	return s.LeftBy != 0 || s.Outdated && s.Replaced || gone >= s.Hold.Until-protocol.EarlyRise || t.memory.OverrideUntil >= s.Hold.Until || t.stray(s.entry(), gone)
+}
+
+// suspect reports whether a hold went early, with no newer one in its place and no take-back open. Only the dispatcher can then say if some plan explains that.
+func (t *Timed) suspect(s Sighted) bool {
+	plan := t.Writing()
+	return !s.Replaced && !t.ended(s) && (plan == nil || plan.Hold.Any() || s.outlasted(plan.AdoptBy))
+}
+
+// outlasted reports whether it was seen once every removal had landed that had a cause until some minute.
+func (s Sighted) outlasted(m protocol.Minute) bool {
+	return m.Start().Add(settleTime) <= s.SeenIn.Start()
+}
+
+// inexcusable reports whether the dispatcher's word shows that no bridge, whatever it knew, can have let a suspect hold go.
+// A bridge removes a hold only for a plan that has none, or beside a newer hold, which would still be there.
+func (t *Timed) inexcusable(s Sighted) bool {
+	u := &t.unbroken
+	return t.suspect(s) && u.Since != 0 && u.Since <= s.Version && s.GoneAt.Minute() < u.Until-protocol.EarlyRise && (u.From == 0 || s.outlasted(u.From))
 }
 
 // explained reports whether anything but its resident, as far as is known here, may have ended a hold that is gone.
 func (t *Timed) explained(s Sighted) bool {
 	w, gone := &t.memory.Writing, s.GoneAt.Minute()
 	switch {
-	case s.LeftBy != 0, s.Outdated && s.Replaced, gone >= s.Hold.Until-protocol.EarlyRise, t.memory.OverrideUntil >= s.Hold.Until, t.stray(s.entry(), gone):
+	case t.ended(s):
 		return true
 	case w.Plan == nil || w.Plan.Version <= s.Version:
 		return false
@@ -185,15 +221,18 @@ func (t *Timed) judge(timer protocol.Millis) (reportNow bool) {
 		return false
 	}
 	holds := slices.DeleteFunc(slices.Clone(t.memory.Sight.Holds), func(s Sighted) bool {
-		if s.GoneAt == 0 || t.explained(s) {
-			return s.GoneAt != 0
-		}
-		// If only another bridge can have removed it, that one has answered by now, or is soon overheard.
+		askedSince := func(since protocol.Millis) bool { return t.heard && t.askedAt >= since && t.awaited <= t.newestKnown() }
 		since, w := t.missingSince, &t.memory.Writing
-		if w.Plan != nil && (w.Frees || w.Missed || !s.plain() || s.GoneAt.Minute() >= w.FirstEnd-protocol.EarlyRise) {
-			since += 2 * AskWhileReplacing
+		switch {
+		case s.GoneAt == 0:
+			return false
+		case t.inexcusable(s):
+		case t.explained(s):
+			return !t.suspect(s) || askedSince(since)
+		case w.Plan != nil && (w.Frees || w.Missed || !s.plain() || s.GoneAt.Minute() >= w.FirstEnd-protocol.EarlyRise):
+			since += 2 * AskWhileReplacing // if only another bridge can have removed it, that one has answered by then, or is overheard
 		}
-		current := t.heard && t.askedAt >= since && t.awaited <= t.newestKnown()
+		current := askedSince(since)
 		reportNow = current && t.overrideHold(timer, s.entry(), s.GoneAt) || reportNow
 		return current
 	})

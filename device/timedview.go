@@ -27,6 +27,8 @@ func (e Entry) Keeps(h protocol.Hold, now protocol.Minute) bool {
 type View struct {
 	// Asked is the timer when it was asked for. Online is for how long the thermostat had then been in touch.
 	Asked, Online protocol.Millis
+	// At is the cloud's own time as it answered, or zero. It serves until the dispatcher has told the time.
+	At protocol.Instant
 	// Entries are the holds that bridges have written, and that have not ended.
 	Entries []Entry
 	// Unsure says that the thermostat may have any of them or none. Such a view serves only to take holds away.
@@ -69,8 +71,8 @@ type watch struct {
 	removals []removal
 	// missingSince is the timer at which a hold was last found gone, and untoldSince that of the last override that had no time.
 	missingSince, untoldSince protocol.Millis
-	// absences wait for the time, by the maker's name for each hold.
-	absences map[string]absence
+	// cloudBegan is the cloud's time when the timer read zero, or zero.
+	cloudBegan protocol.Instant
 	// suddenUntil is the timer until which no bridge can remove a hold of the last view on account of one that has landed since.
 	suddenUntil protocol.Millis
 	// crowdedSince is when the first was taken of the views that have shown an older hold beside that of version crowdedBy. That is zero if the last did not.
@@ -112,7 +114,9 @@ func (t *Timed) See(timer protocol.Millis, v View) (reportNow bool) {
 	if t.viewed && v.Asked < t.view.Asked {
 		return false
 	}
-	t.view, t.viewed, t.compared = v, true, false
+	if t.view, t.viewed, t.compared = v, true, false; v.At != 0 {
+		t.cloudBegan = v.At.Add(-timer)
+	}
 	// A resident who turns far down takes the hold away. That needs neither the dispatcher nor the time.
 	for _, e := range v.Entries {
 		if v.Outranked || v.tooDeep(e.Hold) {
@@ -124,7 +128,7 @@ func (t *Timed) See(timer protocol.Millis, v View) (reportNow bool) {
 		reportNow = t.overrideHold(timer, d.Entry, d.At) || reportNow
 	}
 	if !t.clock.settled() && !v.Unsure {
-		t.keepAbsences(timer)
+		t.keepAbsences()
 	}
 	if !t.clock.settled() || t.memory.Lost || v.Unsure {
 		return reportNow
@@ -296,18 +300,18 @@ func (t *Timed) ends() (first, last protocol.Minute) {
 	return first, last
 }
 
-// calledOff reports whether a cloud that confirms every change has confirmed the take-back of the only hold, well before its start.
-// That is answered at once. Until then a standby has only the booking to go by, and would hold the room.
-func (t *Timed) calledOff(at protocol.Instant) bool {
+// calledOff reports whether a cloud that confirms every change has confirmed the take-back of the only hold.
+// That is answered at once. Until then a standby has only the booking to go by, and could hold the room again.
+func (t *Timed) calledOff() bool {
 	w := &t.memory.Writing
-	return t.view.Tells && w.TookBack && w.LastEnd == 0 && !w.Missed && !w.Shared && at.Add(settleTime).Minute() < t.Hold().From-protocol.EarlyRise
+	return t.view.Tells && w.TookBack && w.LastEnd == 0 && !w.Missed && !w.Shared
 }
 
 // settledAt returns when a view like the last would settle the answer. An answer frees the restart of every other hold,
 // so it waits until no write can land, and until any restart that may have begun is over.
 func (t *Timed) settledAt(at protocol.Instant, taken bool) (due protocol.Instant) {
 	w := &t.memory.Writing
-	if w.Contested && (!taken || !t.calledOff(at)) {
+	if w.Contested && (!taken || !t.calledOff()) {
 		due = w.Arrived.Add(settleTime)
 	}
 	if !taken && followable(w.Plan) {

@@ -16,6 +16,8 @@ type word struct {
 	heard   bool
 	askedAt protocol.Millis
 	awaited protocol.Version
+	// unbroken is as in that word.
+	unbroken protocol.Unbroken
 	// abreast says that every plan which was issued before the boot is known.
 	abreast bool
 	// rivalUntil is the timer until which another bridge is taken to be running.
@@ -50,7 +52,9 @@ func (t *Timed) hear(timer protocol.Millis, d *protocol.Downlink) (reportNow boo
 	}
 	a := &d.Acknowledged
 	if d.Time != 0 && askedInBoot(d.TimeEcho, t.memory.Boots) && t.clock.settled() {
-		t.heard, t.askedAt, t.awaited = true, max(t.askedAt, t.clock.booted+protocol.Millis(d.TimeEcho&(1<<timerBits-1))), a.Offered
+		if asked := t.clock.booted + protocol.Millis(d.TimeEcho&(1<<timerBits-1)); asked >= t.askedAt {
+			t.heard, t.askedAt, t.awaited, t.unbroken = true, asked, a.Offered, a.Unbroken
+		}
 	}
 	if reportNow = a.Version > t.memory.Held; reportNow {
 		t.adopt(timer, a)

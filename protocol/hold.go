@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 )
@@ -106,17 +107,39 @@ type Acknowledged struct {
 	// Whichever of them the thermostat has, it may be given this one with no new restart.
 	Booked   Hold    `json:"booked,omitzero"`
 	BookedIn Version `json:"booked_in,omitempty"`
+	// FreeBy is the adopt-by time of Offered if that has no hold, and otherwise zero. Any hold may be taken away until then.
+	FreeBy Minute `json:"free_by,omitempty"`
+	// Unbroken tells a resident's act from any bridge's.
+	Unbroken Unbroken `json:"unbroken,omitzero"`
 	// Recorded is the number of the last note in the record, and OverriddenUntil the end of the last override or release.
 	Recorded        uint32 `json:"recorded,omitempty"`
 	OverriddenUntil Minute `json:"overridden_until,omitempty"`
+}
+
+// Unbroken is the time about the present in which no plan frees the room: no hold ends in it, and none may be taken back.
+type Unbroken struct {
+	// Since is the oldest plan that this covers, or zero if there is none.
+	Since Version `json:"since"`
+	// From is zero if no plan has freed the room yet, and Until if none has a hold that is still to end.
+	From  Minute `json:"from,omitempty"`
+	Until Minute `json:"until,omitempty"`
 }
 
 // Charge takes each plan that the thermostat may hold, oldest first, after Version has been set.
 func (a *Acknowledged) Charge(p *Plan, now Minute) {
 	if p.Version == a.Version {
 		a.Hold = p.Hold.Sets()
-	} else {
-		a.Offered = p.Version
+	} else if a.Offered, a.FreeBy = p.Version, 0; len(p.Caps) == 0 && !p.Hold.Any() {
+		a.FreeBy = p.AdoptBy
+	}
+	u := &a.Unbroken
+	switch u.Since = cmp.Or(u.Since, p.Version); {
+	case p.Hold.Until > now:
+		u.Until = min(cmp.Or(u.Until, p.Hold.Until), p.Hold.Until)
+	case p.Hold.Any():
+		u.From = max(u.From, p.Hold.Until)
+	case p.Version != a.Version:
+		u.From = max(u.From, p.AdoptBy)
 	}
 	if p.Hold.Until > now && (a.BookedIn == 0 || p.Hold.From <= a.Booked.From) {
 		a.Booked, a.BookedIn = p.Hold.Sets(), p.Version

@@ -17,10 +17,13 @@ func TestABridgeIsToldTheFirstHoldThatIsChargedAndAllElseThatItMayLack(t *testin
 	if a.Hold != hold(10, 50) || a.Offered != 6 || a.Booked != hold(60, 120) || a.BookedIn != 4 {
 		t.Errorf("%+v", a)
 	}
+	if a.Charge(&protocol.Plan{Version: 6, AdoptBy: 70}, 50); a.FreeBy != 70 || a.Unbroken != (protocol.Unbroken{Since: 2, From: 70, Until: 120}) {
+		t.Errorf("a take-back is told as %+v", a)
+	}
 	if d, err := protocol.DecodeDownlink(protocol.AppendDownlink(nil, &protocol.Downlink{Acknowledged: a})); err != nil || d.Acknowledged != a {
 		t.Errorf("it arrives as %+v, with %v", d.Acknowledged, err)
 	}
-	if a.Charge(&protocol.Plan{Version: 7, Hold: hold(60, 90)}, 100); a.Booked.Any() {
+	if a.Charge(&protocol.Plan{Version: 7, Hold: hold(60, 90)}, 100); a.Booked.Any() || a.FreeBy != 0 {
 		t.Errorf("a hold whose newest end has passed is booked: %+v", a)
 	}
 }

@@ -59,7 +59,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
 - [After a short outage in a recovery, homes warm late](outage_in_recovery_keeps_homes_cold.md)
-- [On a tight street, an override leaves the home's other timed thermostat held for hours](overrides_leave_second_thermostats_held.md)
 - [A part of a run whose machine's clock is fast is judged to adopt a plan late](part_on_fast_clock_judged_late.md)
 - [A series' first peak can get less when it is moved, or cancelled and called again](peak_called_again_can_get_less.md)
 - [Pickup schedules free cars into an overload](pickup_frees_cars_into_overload.md)
@@ -70,12 +69,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
 - [After a restore, a raise is admitted for more than is given](raise_after_restore_counts_waiting_feeder.md)
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
-- [An ecobee bridge that restarts while the servers are down loses the overrides that it sees](restart_without_servers_drops_overrides.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
 - [A disk that is rolled back across the authority's rotation never catches up](rotation_strands_rolled_back_server.md)
 - [A cut that was scaled down still aims at its ask](scaled_down_cut_aims_at_its_ask.md)
 - [Days with two peaks, and two other scenarios, fail guards](second_peak_misses_its_guards.md)
-- [A second round of unforced releases overloads a street of timed holds](second_round_of_releases_overloads_street.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
@@ -913,6 +910,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An override is lost as a hub's settings change](override_lost_as_settings_change.md)
 - [An override is recorded twice after a crash with no clock](override_recorded_twice_with_no_clock.md)
 - [An override spilled into the next event](override_spills_into_next_event.md)
+- [On a tight street, an override left the home's other timed thermostat held for hours](overrides_leave_second_thermostats_held.md)
 - [An overtaken order hides a resident's change](overtaken_order_hides_residents_change.md)
 - [The only admin was locked out by a lost answer](own_token_change_locks_out.md)
 - [A panic in an owner would have stopped each server in turn](owner_panic_stops_every_server.md)
@@ -1110,6 +1108,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A restart ran the morning's warm-up again, inside the cut](restart_replays_mornings_warm_up.md)
 - [After a restart, a raise from before the call counted as an answer to it](restart_takes_earlier_raise_for_a_later.md)
 - [A restarted hub can undo a setback to the value that it had held](restart_undoes_residents_setback.md)
+- [An ecobee bridge that restarted while the servers were down lost the overrides that it saw](restart_without_servers_drops_overrides.md)
 - [A cancel on slow clocks kept its wrong date if the leader had restarted](restarted_leader_forgets_cancels_lag.md)
 - [Restarts left one server with most of the fleet](restarted_server_gets_all_homes.md)
 - [A server that restarted took a clock past the tolerance, and the others followed](restarted_server_keeps_clock_past_tolerance.md)
@@ -1212,6 +1211,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A second region hid a dead cluster](second_region_hides_dead_cluster.md)
 - [A second release was in no record of its home](second_release_not_recorded.md)
 - [A second cut in the retention hid behind the first one's acknowledged alarm](second_retention_cut_raises_nothing.md)
+- [A second round of unforced releases overloaded a street of timed holds](second_round_of_releases_overloads_street.md)
 - [A second shed was credited with half of the first's cut](second_shed_takes_half.md)
 - [A second try hid the provider's reason](second_try_hides_providers_reason.md)
 - [One vendor's device history dropped another's](second_vendor_drops_first_history.md)

@@ -95,6 +95,29 @@ func TestAnOverrideIsRecordedOnceWhateverStoresAreLost(t *testing.T) {
 	}
 }
 
+func TestAnOverrideIsRecordedThoughPlansAreOpenThatAnotherBridgeMayHaveActedOn(t *testing.T) {
+	for name, before := range map[string]func(*rig, *home){
+		"a lost store": func(r *rig, _ *home) { r.bridges[0].wipe() },
+		"an earlier end that never landed": func(r *rig, h *home) {
+			r.moveEnd(h, 12)
+			r.moveEnd(h, 250)
+			r.run(minutes(25))
+		},
+	} {
+		r, h := withOneHold(t, 8)
+		r.losses = 100
+		before(r, h)
+		r.stop(5)
+		r.moveEnd(h, 300)
+		r.moveEnd(h, 200)
+		r.run(minutes(1))
+		r.dismiss(h)
+		if r.run(minutes(10)); h.overrides != 1 {
+			t.Errorf("after %s, %d overrides are recorded: %s", name, h.overrides, h)
+		}
+	}
+}
+
 func TestAnOverrideThatIsSeenBeforeTheTimeIsKnownIsRecorded(t *testing.T) {
 	for _, dismissals := range []int{0, 1} {
 		r, h := withOneHold(t, 8)
@@ -103,9 +126,22 @@ func TestAnOverrideThatIsSeenBeforeTheTimeIsKnownIsRecorded(t *testing.T) {
 		if r.run(minutes(10)); dismissals > 0 {
 			r.dismiss(h)
 		}
+		r.run(r.bridges[0].cutOffUntil.Sub(r.now) - minutes(3))
+		r.stop(1) // the hold would be over by now
 		if r.run(r.bridges[0].cutOffUntil.Sub(r.now) + minutes(10)); h.overrides != dismissals {
 			t.Errorf("%d of %d are recorded: %s", h.overrides, dismissals, h)
 		}
+	}
+}
+
+// Servers that have all restarted on unsynchronised clocks tell no time until devices have confirmed it.
+func TestABridgeThatHasNotBeenToldTheTimeReportsThatOfItsCloud(t *testing.T) {
+	r := newRig(t, 1, 1, 1)
+	withEcobee(r)
+	r.timeless = true
+	r.run(minutes(2))
+	if age := r.now.Sub(r.homes[0].report.At); age < 0 || age > account.ReportEvery+5*protocol.Second {
+		t.Errorf("it reports the time as %d, at %d", r.homes[0].report.At, r.now)
 	}
 }
 

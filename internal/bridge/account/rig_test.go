@@ -37,6 +37,8 @@ type rig struct {
 	losses, failures int
 	downUntil        protocol.Instant
 	allowance        int
+	// timeless says that the dispatcher does not know the time.
+	timeless bool
 	// refuse, if not nil, may fail a request.
 	refuse            func(*account.Request) account.Reply
 	requests          []protocol.Instant
@@ -206,7 +208,7 @@ func (r *rig) serve(b *bridge, request *account.Request) (reply account.Reply) {
 	case request.Errand.Kind == device.Look:
 		for _, i := range request.Members {
 			h := r.homes[i]
-			view := &device.View{Online: r.now.Sub(h.onlineAt), Adds: true, Entries: slices.Clone(h.entries), Setpoint: h.setpoint}
+			view := &device.View{At: r.now, Online: r.now.Sub(h.onlineAt), Adds: true, Entries: slices.Clone(h.entries), Setpoint: h.setpoint}
 			reply.Shown = append(reply.Shown, account.Shown{Fault: h.fault, Online: !h.offline, View: view, Readings: h.readings})
 		}
 	case request.Errand.Kind == device.Remove && r.homes[request.Members[0]].keepsHold:
@@ -257,7 +259,7 @@ func (r *rig) hear(member int, report *protocol.Report) {
 		h.recorded = max(h.recorded, note.Number)
 		d.Recorded = h.recorded
 	}
-	if report.AskTime != 0 {
+	if report.AskTime != 0 && !r.timeless {
 		d.Time = r.now
 	}
 	if d.Time != 0 || report.Held < h.held {

@@ -144,7 +144,7 @@ func (t *thermostat) take(said *described, zone *time.Location) (shown account.S
 		return shown, err
 	}
 	t.setClock(said, now, local, zone)
-	view := &device.View{Online: protocol.Millis(now.Sub(connected).Milliseconds()), Adds: true, Thermostat: said.Identifier, Lowest: said.Program.lowest()}
+	view := &device.View{At: t.seenAt, Online: protocol.Millis(now.Sub(connected).Milliseconds()), Adds: true, Thermostat: said.Identifier, Lowest: said.Program.lowest()}
 	running, err := t.takeEvents(*said.Events, view)
 	if err != nil {
 		return shown, err

@@ -160,6 +160,10 @@ func (s *state) rebuild(resource string, a protocol.Acknowledged, now protocol.I
 	if same == nil {
 		same, t.Number = s.add(resource, t.Version, now), 0
 	}
+	// The room may be free already. While a take-back can still land, that is sent in place of the hold.
+	if t.Cancelled = now.Minute()+protocol.WriteTime < a.FreeBy; t.Cancelled && a.FreeBy < max(t.Hold.Until, a.Hold.Until) {
+		t.LandBy = a.FreeBy
+	}
 	s.tell(resource, same, t, now)
 	if same.Latest = max(same.Latest, a.Hold.Until); t.Version == a.Version && a.Offered == 0 {
 		same.Answered, same.Had, same.Latest = true, same.Told, t.Hold.Until

@@ -450,12 +450,28 @@ func TestAnUrgentRemovalFromACopyCancelsNoOtherHold(t *testing.T) {
 	m.expectEvents("once every booking is known", "cancelled PT90M", "far PT30M")
 }
 
+func TestAStandbySendsATakeBackThatCanStillLandInPlaceOfTheHold(t *testing.T) {
+	for freeBy, later := range map[protocol.Minute]string{25: "active PT90M", 130: "cancelled PT90M"} {
+		m := newMaker(t)
+		m.hold(1, 100)
+		word := m.acknowledged
+		m.hold(2, 0)
+		word.Issued, word.Offered, word.Booked, word.BookedIn, word.FreeBy = 2, 2, word.Hold, 1, begins+freeBy
+		m.acknowledged, m.config.Copied = word, true
+		m.wait(15)
+		m.restart()
+		m.expectEvents("from the standby", "cancelled PT90M")
+		m.wait(11)
+		m.expectEvents("with no answer", later)
+	}
+}
+
 func TestAStandbyStillHoldsARoomWhoseTakeBackIsUnanswered(t *testing.T) {
 	m := newMaker(t)
 	m.hold(1, 100)
 	word := m.acknowledged
 	m.hold(2, 0)
-	word.Issued, word.Offered, word.Booked, word.BookedIn = 2, 2, word.Hold, 1
+	word.Issued, word.Offered, word.Booked, word.BookedIn, word.FreeBy = 2, 2, word.Hold, 1, begins+10
 	m.acknowledged, m.config.Copied = word, true
 	m.wait(15)
 	m.restart()

@@ -142,6 +142,9 @@ func (o *Owner) answer(slot grid.Slot, c *contact, r *protocol.Report) {
 				reply.Acknowledged.Charge(plan, o.now.Minute())
 			}
 		}
+		if d.UnsureUntil != 0 { // a plan that the restore lost may have freed it
+			reply.Acknowledged.Unbroken = protocol.Unbroken{}
+		}
 	}
 	reply.Plan = o.planFor(c, r)
 	if d.UnsureUntil != 0 && !o.predatesRestore(slot, r) && !o.state.Learns(slot, r.Held, r.Declined) {

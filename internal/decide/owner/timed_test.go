@@ -150,11 +150,33 @@ func TestAnOverrideFreesTheHomesOtherTimedThermostatThoughLaterRestartsAreAtRisk
 	r.checkReplicas()
 }
 
+func TestAnOverrideFreesTheHomesOtherTimedThermostatWhateverRoomThereIs(t *testing.T) {
+	r := newHeldStreet(t, 10, func(fleet *grid.Fleet) {
+		for i := 0; i < 8; i += 2 {
+			fleet.Devices[i+1].Home = fleet.Devices[i].Home
+		}
+	})
+	r.run(40)
+	since := r.minute(0)
+	for i := 0; i < 8; i += 2 {
+		r.homes[i].heater.Override(r.timer(), 0)
+	}
+	r.run(7) // a bridge takes three minutes to see an override, and five to write
+	for i := 1; i < 8; i += 2 {
+		r.expectRemoved(r.homes[i], since)
+	}
+	if r.withHolds(r.homes[8:]...) != 2 {
+		t.Error("another home's hold was removed")
+	}
+	r.checkReplicas()
+}
+
 func TestABridgeThatIsBehindOrAsksTheTimeIsToldWhatWasAcknowledged(t *testing.T) {
 	r := newHeldStreet(t, 1)
 	h := r.homes[0]
 	held, hold := h.heater.Held(), h.heater.Plan().Hold
 	want := protocol.Acknowledged{Version: held, Hold: hold, Issued: held, Booked: hold, BookedIn: held, Recorded: r.state.Devices[r.slot(h)].Recorded()}
+	want.Unbroken = protocol.Unbroken{Since: held, Until: hold.Until}
 	for _, report := range []protocol.Report{{Abilities: protocol.Timed}, {Abilities: protocol.Timed, Held: want.Version, AskTime: 1}} {
 		r.owner.Report(r.now, r.slot(h), &report)
 		if sent := r.owner.Take().Downlinks; len(sent) != 1 || sent[0].Acknowledged != want {
