@@ -21,6 +21,8 @@ type Sight struct {
 	Copied bool `json:"copied,omitempty"`
 	// SharedUntil is when the last change of that bridge's has landed.
 	SharedUntil protocol.Instant `json:"shared_until,omitempty"`
+	// AbreastAt is when a run last came to have allowed for all that another bridge may have done before it.
+	AbreastAt protocol.Instant `json:"abreast_at,omitempty"`
 	// Untold are overrides that wait for the dispatcher's first word, which says how notes are to be numbered.
 	Untold []protocol.Note `json:"untold,omitempty"`
 }

@@ -18,8 +18,10 @@ type word struct {
 	awaited protocol.Version
 	// unbroken is as in that word.
 	unbroken protocol.Unbroken
-	// abreast says that every plan which was issued before the boot is known.
+	// abreast says that whatever a standby may have done before the boot is allowed for.
 	abreast bool
+	// lastRun is that of the bridge which last had this memory, if its host knows.
+	lastRun Run
 	// rivalUntil is the timer until which another bridge is taken to be running.
 	rivalUntil protocol.Millis
 }
@@ -30,6 +32,15 @@ func (t *Timed) Copied() {
 	t.share()
 	t.save()
 }
+
+// Run is the time for which one bridge has run, by the dispatcher's clock. It had been told the time by From, and sent no report after Until.
+type Run struct {
+	From  protocol.Instant `json:"from"`
+	Until protocol.Instant `json:"until"`
+}
+
+// Follows gives the last run that had its memory. Without that, a standby is taken to have run since. It must come before any downlink.
+func (t *Timed) Follows(last Run) { t.lastRun = last }
 
 // share stores that another bridge may have acted on what is known here.
 func (t *Timed) share() {
@@ -55,6 +66,10 @@ func (t *Timed) hear(timer protocol.Millis, d *protocol.Downlink) (reportNow boo
 		if asked := t.clock.booted + protocol.Millis(d.TimeEcho&(1<<timerBits-1)); asked >= t.askedAt {
 			t.heard, t.askedAt, t.awaited, t.unbroken = true, asked, a.Offered, a.Unbroken
 		}
+	}
+	// No bridge acts without being heard. So none has, if the last report was that of a run which had every plan before it.
+	if !t.abreast && t.heard && a.HeardAt != 0 && a.HeardAt <= t.lastRun.Until && t.lastRun.From <= t.memory.Sight.AbreastAt {
+		t.comeAbreast(timer)
 	}
 	if reportNow = a.Version > t.memory.Held; reportNow {
 		t.adopt(timer, a)
@@ -114,16 +129,23 @@ func (t *Timed) numberFrom(timer protocol.Millis, a *protocol.Acknowledged) {
 }
 
 // allowForStandby takes a take-back that was open at the boot, or any plan that was issued before it, as one that a standby may have acted on.
-// A memory that is the bridge's own does not show whether another ran meanwhile.
+// A memory that is the bridge's own does not show whether another ran meanwhile, and the dispatcher may not know.
 func (t *Timed) allowForStandby(timer protocol.Millis, newPlan bool) {
 	if t.abreast || !t.clock.settled() {
 		return
 	}
-	t.abreast = t.heard && t.awaited <= t.newestKnown()
 	if s := &t.memory.Sight; len(s.Holds) > 0 && (newPlan || t.memory.Writing.Frees) {
 		s.SharedUntil = t.clock.now(timer).Add(settleTime)
 		t.mark(func(s *Sighted) { s.Shared = true })
 	}
+	if t.heard && t.awaited <= t.newestKnown() {
+		t.comeAbreast(timer)
+	}
+}
+
+func (t *Timed) comeAbreast(timer protocol.Millis) {
+	t.abreast, t.memory.Sight.AbreastAt = true, t.clock.now(timer)
+	t.save()
 }
 
 // catchUp ends the doubt of a copied memory, once it has every plan that an earlier bridge can have acted on.

@@ -111,6 +111,8 @@ type Acknowledged struct {
 	FreeBy Minute `json:"free_by,omitempty"`
 	// Unbroken tells a resident's act from any bridge's.
 	Unbroken Unbroken `json:"unbroken,omitzero"`
+	// HeardAt is when the report before this one came, from any bridge. It is zero if that is not known.
+	HeardAt Instant `json:"heard_at,omitempty"`
 	// Recorded is the number of the last note in the record, and OverriddenUntil the end of the last override or release.
 	Recorded        uint32 `json:"recorded,omitempty"`
 	OverriddenUntil Minute `json:"overridden_until,omitempty"`

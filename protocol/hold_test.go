@@ -10,7 +10,7 @@ func TestABridgeIsToldTheFirstHoldThatIsChargedAndAllElseThatItMayLack(t *testin
 	hold := func(from, until protocol.Minute) protocol.Hold {
 		return protocol.Hold{From: from, Until: until, Offset: 150}
 	}
-	a := protocol.Acknowledged{Version: 2, Issued: 7, Recorded: 9, OverriddenUntil: 40}
+	a := protocol.Acknowledged{Version: 2, Issued: 7, Recorded: 9, OverriddenUntil: 40, HeardAt: 5}
 	for i, h := range []protocol.Hold{hold(10, 50), hold(60, 200), hold(60, 120), {}, hold(300, 400)} {
 		a.Charge(&protocol.Plan{Version: protocol.Version(2 + i), Hold: h}, 50)
 	}

@@ -105,6 +105,7 @@ func (b *Bridge) openAccount(folder Folder) (_ *running, err error) {
 		return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), r.store.close())
 	}
 	r.store.get(paceKey, &config.Pace)
+	r.store.get(runKey, &config.LastRun)
 	r.account, r.replies = account.New(config), make(chan replied, config.AtOnce)
 	r.count()
 	return r, nil
@@ -165,6 +166,9 @@ func (r *running) run(ctx context.Context, upstream *relay.Client) {
 		var requests []*account.Request
 		for request := r.account.Next(timer); request != nil; request = r.account.Next(timer) {
 			requests = append(requests, request)
+		}
+		if run, changed := r.account.Run(timer); changed {
+			r.store.set(runKey, run)
 		}
 		// A request whose time runs out here, as in a stalled disk or a paused process, is not sent late.
 		deadline := r.started.Add(r.clock.Real(timer) + max(r.clock.Real(requestTime), shortestRequest))

@@ -9,6 +9,7 @@
 package account
 
 import (
+	"cmp"
 	"hash/fnv"
 	"slices"
 
@@ -49,6 +50,8 @@ type Config struct {
 	Members []Member
 	// Pace is as the account's last bridge had found it, or zero.
 	Pace Pace
+	// LastRun is what Run last returned to a bridge with these stores, or zero.
+	LastRun device.Run
 	// Epoch is the machine's time. Reports are numbered by it, so that those of two bridges interleave.
 	Epoch protocol.Instant
 	// Send takes a member's report, which is valid only during the call.
@@ -64,6 +67,7 @@ type Account struct {
 	report protocol.Report
 	// began is the dispatcher's time when the timer read zero, or zero until it has told any.
 	began protocol.Instant
+	run   device.Run
 	queues
 	pace
 	health
@@ -104,6 +108,8 @@ func New(config Config) *Account {
 		a.thermostats[i] = thermostat{Timed: timed, member: i, waiting: waiting{position: notQueued}}
 		if m.Copied {
 			a.thermostats[i].Copied()
+		} else {
+			a.thermostats[i].Follows(config.LastRun)
 		}
 		lots[i] = lot(m.Device)<<32 | uint64(i)
 	}
@@ -137,7 +143,7 @@ func (a *Account) Receive(timer protocol.Millis, member int, d protocol.Downlink
 		a.send(timer, t, true)
 	}
 	if now := t.Now(timer); d.Time != 0 && now != 0 {
-		a.began, t.doubted = now.Add(-timer), false
+		a.began, a.run.From, t.doubted = now.Add(-timer), cmp.Or(a.run.From, now.Add(-ReportEvery)), false
 	}
 	a.review(timer, t)
 }
@@ -147,6 +153,14 @@ func (a *Account) CannotSave() { a.unsaved = true }
 
 // Began returns the dispatcher's time at which the timer read zero. It is zero until the dispatcher has told the time.
 func (a *Account) Began() protocol.Instant { return a.began }
+
+// Run returns this bridge's, and whether that must be stored anew with the thermostats' stores. Its end is kept a little ahead of every report.
+func (a *Account) Run(timer protocol.Millis) (_ device.Run, changed bool) {
+	if changed = a.began != 0 && a.began.Add(timer+ReportEvery) > a.run.Until; changed {
+		a.run.Until = a.began.Add(timer + 2*ReportEvery)
+	}
+	return a.run, changed
+}
 
 // Tick makes the routine reports that have come due. A thermostat that is out of touch makes none, so that it counts as silent.
 func (a *Account) Tick(timer protocol.Millis) {

@@ -60,18 +60,25 @@ func TestNoOverrideIsMadeUpFromWhatABridgeDid(t *testing.T) {
 			r.bridges[0].stores, r.bridges[0].copied = old, true
 		},
 		"a take-back by a standby that stopped before it answered": func(r *rig, h *home) {
+			own, run := slices.Clone(r.bridges[0].stores), r.bridges[0].lastRun
+			r.release(0)
+			r.run(minutes(2))
+			r.stop(1)
+			r.bridges[0].stores, r.bridges[0].lastRun = own, run
+		},
+		"a standby's take-back, and a short run that missed the thermostat": func(r *rig, h *home) {
 			own := slices.Clone(r.bridges[0].stores)
 			r.release(0)
 			r.run(minutes(2))
 			r.stop(1)
-			r.bridges[0].stores = own
+			r.bridges[0].stores, r.bridges[0].lastRun = own, device.Run{From: r.now, Until: r.now.Add(minutes(1))}
 		},
 		"a copy from before a release": func(r *rig, h *home) {
-			old := slices.Clone(r.bridges[0].stores)
+			old, run := slices.Clone(r.bridges[0].stores), r.bridges[0].lastRun
 			r.release(0)
 			r.run(minutes(10))
 			r.stop(1)
-			r.bridges[0].stores = old // nothing on its host says so
+			r.bridges[0].stores, r.bridges[0].lastRun = old, run // nothing on its host says so
 		},
 	} {
 		r, h := withOneHold(t, 8)
@@ -115,6 +122,17 @@ func TestAnOverrideIsRecordedThoughPlansAreOpenThatAnotherBridgeMayHaveActedOn(t
 		if r.run(minutes(10)); h.overrides != 1 {
 			t.Errorf("after %s, %d overrides are recorded: %s", name, h.overrides, h)
 		}
+	}
+}
+
+func TestARestartExcusesNoOverrideIfNoStandbyWasHeardMeanwhile(t *testing.T) {
+	r, h := withOneHold(t, 8)
+	r.stop(10)
+	r.run(minutes(1))
+	r.release(0)
+	r.dismiss(h)
+	if r.run(minutes(20)); h.overrides != 1 {
+		t.Errorf("%d are recorded: %s", h.overrides, h)
 	}
 }
 

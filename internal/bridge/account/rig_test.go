@@ -68,6 +68,7 @@ type home struct {
 	issued, held, declined protocol.Version
 	overriddenUntil        protocol.Minute
 	report                 protocol.Report
+	heardAt                protocol.Instant
 	recorded               uint32
 	// overrides counts those in the record, and dismissals the holds that its resident has ended.
 	overrides, dismissals int
@@ -82,6 +83,7 @@ type bridge struct {
 	copied      bool
 	driver      driver.Driver
 	pace        account.Pace
+	lastRun     device.Run
 	booted      protocol.Instant
 	deadUntil   protocol.Instant
 	cutOffUntil protocol.Instant
@@ -109,7 +111,7 @@ func (r *rig) chance(percent int) bool { return r.dice.IntN(100) < percent }
 
 func (r *rig) boot(b *bridge) {
 	said := make([][2]protocol.Version, len(b.stores))
-	config := account.Config{Limits: r.limits, Pace: b.pace, Epoch: r.now, Send: func(member int, report *protocol.Report, _ bool) {
+	config := account.Config{Limits: r.limits, Pace: b.pace, LastRun: b.lastRun, Epoch: r.now, Send: func(member int, report *protocol.Report, _ bool) {
 		if answer := [2]protocol.Version{report.Held, report.Declined}; answer != said[member] {
 			said[member] = answer
 			r.tell(r.homes[member], "bridge %d holds %d and declines %d", slices.Index(r.bridges, b), report.Held, report.Declined)
@@ -145,6 +147,9 @@ func (r *rig) run(d protocol.Millis, each ...func()) {
 			}
 			if a := b.Account; a != nil {
 				a.Tick(r.now.Sub(b.booted))
+				if run, changed := a.Run(r.now.Sub(b.booted)); changed {
+					b.lastRun = run
+				}
 				for request := a.Next(r.now.Sub(b.booted)); request != nil; request = a.Next(r.now.Sub(b.booted)) {
 					if e := request.Errand; e.Kind > device.LookFirst {
 						r.tell(r.homes[request.Members[0]], "bridge %d writes (%t) or removes %d", slices.Index(r.bridges, b), e.Kind == device.Write, e.Entry.Version)
@@ -263,11 +268,12 @@ func (r *rig) hear(member int, report *protocol.Report) {
 		d.Time = r.now
 	}
 	if d.Time != 0 || report.Held < h.held {
-		d.Acknowledged = protocol.Acknowledged{Version: h.held, Issued: h.issued, Recorded: h.recorded, OverriddenUntil: h.overriddenUntil}
+		d.Acknowledged = protocol.Acknowledged{Version: h.held, Issued: h.issued, Recorded: h.recorded, OverriddenUntil: h.overriddenUntil, HeardAt: h.heardAt}
 		for _, p := range h.plans {
 			d.Acknowledged.Charge(p, r.now.Minute())
 		}
 	}
+	h.heardAt = r.now
 	if plan := h.offered(); plan != nil && max(report.Held, report.Declined) < plan.Version {
 		d.Plan = plan
 	}

@@ -101,7 +101,7 @@ func (o *Owner) Report(now protocol.Instant, slot grid.Slot, r *protocol.Report)
 	}
 	if r.Held != c.held || r.Declined != c.declined || c.offered != nil || r.AskTime != 0 || len(r.Notes) > 0 {
 		o.now = now
-		o.answer(slot, c, r)
+		o.answer(slot, c, r, now.Add(-gap))
 	}
 }
 
@@ -114,8 +114,8 @@ func (o *Owner) witness(age protocol.Millis) {
 	}
 }
 
-// answer deals with a report that is more than telemetry.
-func (o *Owner) answer(slot grid.Slot, c *contact, r *protocol.Report) {
+// answer deals with a report that is more than telemetry. The one before it came at heardAt, which is zero if none has.
+func (o *Owner) answer(slot grid.Slot, c *contact, r *protocol.Report, heardAt protocol.Instant) {
 	d := &o.state.Devices[slot]
 	if d.Standing == shard.Gone {
 		return
@@ -136,7 +136,7 @@ func (o *Owner) answer(slot grid.Slot, c *contact, r *protocol.Report) {
 		reply.TimeEcho = r.AskTime // with no time, so that it stops holding back its undated notes
 	}
 	if a := o.state.Account(slot); r.Abilities.Has(protocol.Timed) && a != nil && (reply.Time != 0 || r.Held < a.Held) {
-		reply.Acknowledged = protocol.Acknowledged{Version: a.Held, Issued: a.Issued, Recorded: d.Recorded(), OverriddenUntil: d.OverriddenUntil}
+		reply.Acknowledged = protocol.Acknowledged{Version: a.Held, Issued: a.Issued, Recorded: d.Recorded(), OverriddenUntil: d.OverriddenUntil, HeardAt: heardAt}
 		for _, plan := range a.Plans {
 			if a.Plan(plan.Version) != nil { // one that is only reserved has not been sent
 				reply.Acknowledged.Charge(plan, o.now.Minute())

@@ -178,6 +178,7 @@ func TestABridgeThatIsBehindOrAsksTheTimeIsToldWhatWasAcknowledged(t *testing.T)
 	want := protocol.Acknowledged{Version: held, Hold: hold, Issued: held, Booked: hold, BookedIn: held, Recorded: r.state.Devices[r.slot(h)].Recorded()}
 	want.Unbroken = protocol.Unbroken{Since: held, Until: hold.Until}
 	for _, report := range []protocol.Report{{Abilities: protocol.Timed}, {Abilities: protocol.Timed, Held: want.Version, AskTime: 1}} {
+		want.HeardAt, r.now = r.now, r.now.Add(protocol.Second)
 		r.owner.Report(r.now, r.slot(h), &report)
 		if sent := r.owner.Take().Downlinks; len(sent) != 1 || sent[0].Acknowledged != want {
 			t.Errorf("%+v was answered with %+v", report, sent)
