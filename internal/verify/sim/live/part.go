@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"time"
@@ -34,6 +35,9 @@ const Mode = "live"
 
 // A goroutine simulates about this many homes each second of simulated time without falling behind.
 const homeSecondsPerStreet = 30_000
+
+// judgingGCPercent keeps a part that judges about as small as it was while it played.
+const judgingGCPercent = 40
 
 // Part says which share of a run to play, and against which cluster.
 type Part struct {
@@ -252,6 +256,10 @@ func (p *part) realTime(t protocol.Instant) time.Time {
 
 // judge sets the homes' logs against the dispatcher's record.
 func (p *part) judge(ctx context.Context) (*judge.Tally, error) {
+	if p.servers == nil { // dozens may share a machine, and judging makes garbage quickly
+		defer debug.SetGCPercent(debug.SetGCPercent(judgingGCPercent))
+		debug.FreeOSMemory() // of the connections
+	}
 	tallies := make([]*judge.Tally, len(p.streets))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, s := range p.streets {
