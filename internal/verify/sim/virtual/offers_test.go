@@ -79,6 +79,14 @@ func allocatedBytes() uint64 {
 
 // playUntil plays a scenario to its end, and leaves the dispatcher running.
 func playUntil(b *testing.B, file *scenario.Scenario, options Options) *product {
+	p := startProduct(b, file, options)
+	if err := p.play(b.Context(), p.world.End); err != nil {
+		b.Fatal(err)
+	}
+	return p
+}
+
+func startProduct(b *testing.B, file *scenario.Scenario, options Options) *product {
 	w := world.New(file)
 	s := &simulation{now: w.Start, world: w, options: options, agenda: scenario.NewAgenda(file)}
 	s.tasks.Timer = func() time.Duration { return s.now.Sub(w.Start).Duration() + s.stood }
@@ -87,9 +95,6 @@ func playUntil(b *testing.B, file *scenario.Scenario, options Options) *product 
 	s.strategy = p
 	b.Cleanup(s.tasks.Stop)
 	if err := p.start(b.Context()); err != nil {
-		b.Fatal(err)
-	}
-	if err := s.play(b.Context(), s.world.End); err != nil {
 		b.Fatal(err)
 	}
 	return p
