@@ -7,6 +7,7 @@ import (
 // closeStep ends a site's step, once the auction is decided.
 func (x *Section) closeStep(s *Site, k int, deciding bool) {
 	if !s.coasting {
+		x.fetch(s, k)
 		x.closeUnits(s, k)
 	}
 	if x.scoped(k) && s.Orders&x.InForce[k] != 0 {

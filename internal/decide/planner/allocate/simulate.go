@@ -118,17 +118,17 @@ func (x *Section) SimulateCuts() { x.simulate(Afresh, x.Overrides.Rate, true) }
 
 // simulate is Simulate, and may stop as the last cut ends.
 func (x *Section) simulate(mode Mode, rate float32, cutsOnly bool) {
-	if x.Simulating != nil {
-		units := 0
-		for i := range x.Sites {
-			units += len(x.Sites[i].Units)
-		}
+	units, together := 0, mode >= Afresh && !x.Local
+	for i := range x.Sites {
+		units += len(x.Sites[i].Units)
+	}
+	if x.uncached = together && units > cachedUnits; x.Simulating != nil {
 		x.Simulating(units)
 	}
 	x.begin(mode, rate)
 	defer x.restoreOverrides()
 	cmp.Or(x.whole, x).Simulations++
-	if x.cutsOnly = cutsOnly; mode >= Afresh && !x.Local {
+	if x.cutsOnly = cutsOnly; together {
 		x.run()
 		return
 	}

@@ -11,16 +11,16 @@ import (
 
 // Terms is what the simulation needs of a device's permit. The zero value allows all that the orders ask.
 type Terms struct {
-	// RecoverOnly forbids a new cut, and holding a home that is free. The cuts in MayCut, which stand, stay as they are planned.
+	// RecoverOnly forbids a new cut, and holding a home that is free.
 	RecoverOnly bool
-	MayCut      []commitment.Span
-	// FreeBy, unless zero, is when its plan must end.
-	FreeBy protocol.Minute
-	// Outdated means that its plan has yet to be made again for minutes that were given up. GivenUp then has those.
-	Outdated bool
-	GivenUp  []commitment.Span
 	// Preheated means that it was warmed for a cut which was then cancelled, and so is in step with its neighbours.
 	Preheated bool
+	// Outdated means that its plan has yet to be made again for minutes that were given up.
+	Outdated bool
+	// FreeBy, unless zero, is when its plan must end.
+	FreeBy protocol.Minute
+	// MayCut has the cuts that stand, which stay as they are planned if it is RecoverOnly. GivenUp has the minutes for which it is Outdated.
+	MayCut, GivenUp []commitment.Span
 }
 
 func anyHas(spans []commitment.Span, m protocol.Minute) bool {

@@ -34,46 +34,58 @@ const (
 )
 
 // Store is a device and what it keeps full.
+//
+// What a simulation reads in each step comes last and is packed closely, since fetching it from memory takes as long as the rules do.
 type Store struct {
+	Initial State
+	// Normal is the draw that the ledger is to allow it, if it Waits.
+	Normal protocol.Watts
+	// FloorBelow and Reserve are the terms that its plans carry, so that it keeps its bounds by itself.
+	FloorBelow protocol.CentiC
+	Reserve    protocol.WattHours
+	// Lottery is how much chance adds to its Reluctance.
+	Lottery float32
+	// Error is one standard deviation of its model, as a share of Drain, or of what it can supply.
+	Error float32
+	// Returning is the kWh that it will take once its resident undoes a change that was made for the cut. No baseline has them.
+	Returning float32
+	// noEvent is what it draws with no event, by step. It is nil if that is just its Drain.
+	noEvent []float32
+
+	walls
 	// Turn is the cap of a whole turn, and Full what it draws under that cap. With no cap it draws up to Unbounded.
 	Turn, Full, Unbounded float32
+	// Passing is the part of Turn that it draws only for moments.
+	Passing float32
 	// Least is the lowest cap that it can use, and Grain the step from there up to Turn. One that is on or off has Least equal to Turn.
 	Least, Grain float32
 	// Bend is how much more good each watt does near no load than at Full. Its Mass is in watts as good as those of its Drain.
 	Bend float32
 	// Surge is what it adds with no cap while it lacks more than SurgeFrom.
 	Surge, SurgeFrom float32
-	MinRun, MinRest  float32
-
+	// thaw is what its surge adds in passing, on average, however full it is. A turn keeps that off too.
+	thaw            float32
+	MinRun, MinRest float32
 	// Mass is the kWh in one level, and Leak the share of a lack that is forgiven each hour.
 	Mass, Leak float32
-	walls
-	// LightAir means that the part which is sensed fills and drains much faster than the rest.
-	LightAir bool
 	// Band is half the swing of its own control, and Boost how much fuller a plan may make it ahead of a cut.
 	Band, Boost float32
 	// Deepest is the lack that no plan aims beyond. At Floor it runs whatever its cap.
 	Deepest, Floor float32
-	// Felt means that residents feel its lack, so it is repaid first. Grace is the hours after a cut in which its lack does no harm.
-	Felt  bool
+	// Grace is the hours after a cut in which its lack does no harm.
 	Grace float32
-	// Waits means that nobody feels its lack, and that it cannot supply. Normal is then the draw that the ledger is to allow it.
-	Waits  bool
-	Normal protocol.Watts
-	// Floors, unless it is nil, has its Floor for each step.
-	Floors []float32
-	// Reluctance, from 0 to 2, is how late it is asked when not everyone is needed, and Lottery how much chance adds to that.
-	Reluctance, Lottery float32
-	// FloorBelow and Reserve are the terms that its plans carry, so that it keeps its bounds by itself.
-	FloorBelow protocol.CentiC
-	Reserve    protocol.WattHours
+	// Reluctance, from 0 to 2, is how late it is asked when not everyone is needed.
+	Reluctance float32
+	setBack
+
+	// LightAir means that the part which is sensed fills and drains much faster than the rest.
+	LightAir bool
+	// Felt means that residents feel its lack, so it is repaid first. Waits means that nobody does, and that it cannot supply.
+	Felt, Waits bool
 	// Stopped means that it would use no turn. It is let go, so that it has power as soon as it can use any.
 	Stopped bool
 	// Resumes means that its own control takes up the call that it would have had, once no cap applies.
 	Resumes bool
-	setBack
-	// Passing is the part of Turn that it draws only for moments.
-	Passing float32
 	// Blind means that its lack can only be reckoned.
 	Blind bool
 	// Unfit says why it must take no part, if it must not.
@@ -81,23 +93,16 @@ type Store struct {
 
 	// Drain is the mean draw that keeps it full, by step.
 	Drain []float32
-	// noEvent is what it draws with no event, by step. It is nil if that is just its Drain.
-	noEvent []float32
-	// Error is one standard deviation of its model, as a share of Drain, or of what it can supply.
-	Error float32
+	// Floors, unless it is nil, has its Floor for each step.
+	Floors []float32
 	// Raised is how much its resident raises its target as each step begins, and Excused what it would then lack
 	// with no event. Both are nil if there is no such change.
 	Raised, Excused []float32
-	// Returning is the kWh that it will take once its resident undoes a change that was made for the cut. No baseline has them.
-	Returning float32
-	// thaw is what its surge adds in passing, on average, however full it is. A turn keeps that off too.
-	thaw float32
 	// sagging is how much nearer to its surge it would have come by each step with no event. It is nil if it keeps up.
 	sagging []float32
 	// Supply is nil unless it can give energy back.
 	Supply *Supply
 
-	Initial State
 	State
 }
 
@@ -121,10 +126,10 @@ type State struct {
 	sagged   float32
 	// overshoot is how far past its target a turn that began now would take it.
 	overshoot float32
-	// InStep means that a plan has set its timing, and that of its neighbours.
-	InStep bool
 	// Lift is the boost in force.
 	Lift float32
+	// InStep means that a plan has set its timing, and that of its neighbours.
+	InStep bool
 	// On means drawing, or free to. Owing means under no cap, in a run that began below its own swing.
 	On, Owing bool
 	// Satisfied means that its own control has stopped calling. It calls again at the

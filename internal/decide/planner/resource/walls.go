@@ -7,11 +7,11 @@ const lateInStep = 0.6
 // air does over heavy walls. Turns planned by its whole mass would be too long: the air would
 // reach the top of its swing early in each, and grow cold between them.
 type walls struct {
-	air float32 // kWh that raise the sensed part alone by one level
-	// exchange and wallRate are as in forecast.Walls, and zero for a store that fills as one.
-	exchange, wallRate float32
 	// excusedLead, unless it is nil, is how much more the air would lack than the walls with no event, by step.
 	excusedLead []float32
+	air         float32 // kWh that raise the sensed part alone by one level
+	// exchange and wallRate are as in forecast.Walls, and zero for a store that fills as one.
+	exchange, wallRate float32
 }
 
 // keptGap returns the share of the gap between air and walls that is left once the walls have followed for part of a step.
