@@ -15,11 +15,17 @@ type Span struct {
 // appendCharge appends the device's charge from now until the given minute, as adjoining spans, under a forecast
 // of its normal draw. If next is not nil, it is counted as one more plan that may be held.
 func (a *Account) appendCharge(spans []Span, next *protocol.Plan, normal protocol.Watts, now, until protocol.Minute) []Span {
+	debt := a.Debt(normal, now)
+	return a.appendChargeOf(spans, a.Plans, next, &debt, now, until)
+}
+
+// appendChargeOf is appendCharge for next and only some of the plans that may be held. The whole charge is the greatest of such parts in each minute.
+func (a *Account) appendChargeOf(spans []Span, held []*protocol.Plan, next *protocol.Plan, debt *Debt, now, until protocol.Minute) []Span {
 	var room [6]course
-	courses, d, owed := room[:0], a.debtor(normal), a.Owes(now)
+	courses, d := room[:0], &debt.debtor
 	var holds []*protocol.Plan
-	for p := range a.plansWith(next) {
-		if courses = a.appendCourses(courses, p, owed, now); p.Hold.Any() {
+	for p := range plansWith(held, next) {
+		if courses = a.appendCourses(courses, p, debt.owed, now); p.Hold.Any() {
 			holds = append(holds, p)
 		}
 	}
@@ -27,32 +33,35 @@ func (a *Account) appendCharge(spans []Span, next *protocol.Plan, normal protoco
 	restarts := a.appendRestartRanges(few[:0], next, now)
 	unplanned := a.Acknowledged() == nil
 	for from := now; from < until; {
-		span, free := Span{From: from, Until: until}, unplanned
+		// It is filled in where it lies. Copying one that has just been written field by field stalls the processor.
+		spans = append(spans, Span{})
+		span, free := &spans[len(spans)-1], unplanned
+		span.From, span.Until = from, until
 		for i := range restarts {
-			restarts[i].charge(&span)
+			restarts[i].charge(span)
 		}
 		var warming protocol.Watts
 		for _, p := range holds {
-			warming = max(warming, chargeHold(p, &span))
+			warming = max(warming, chargeHold(p, span))
 		}
 		for i := range courses {
 			c := &courses[i]
-			span.Until = min(span.Until, c.enter(&d, from))
+			span.Until = min(span.Until, c.enter(d, from))
 			span.Granted, span.CatchUp = max(span.Granted, c.caps.watts), max(span.CatchUp, c.catchUp)
 			free = free || c.caps.watts == protocol.Free
 		}
 		for i := range courses {
-			courses[i].pass(&d, from, span.Until)
+			courses[i].pass(d, from, span.Until)
 		}
 		if span.Load = span.Granted; free {
 			span.Load = max(span.Load, d.normal, warming)
 		}
-		spans, from = append(spans, span), span.Until
+		from = span.Until
 	}
 	return spans
 }
 
-func (s Span) charge() charge {
+func (s *Span) charge() charge {
 	return charge{s.Granted, s.Load, max(s.Load, s.CatchUp), max(s.Granted, s.CatchUp)}
 }
 
@@ -74,24 +83,31 @@ func (c charge) minus(d charge) charge {
 	return charge{c.granted - d.granted, c.load - d.load, c.total - d.total, c.driven - d.driven}
 }
 
+// above returns how far each sum is above another charge's, if at all.
+func (c charge) above(d charge) charge {
+	return charge{max(0, c.granted-d.granted), max(0, c.load-d.load), max(0, c.total-d.total), max(0, c.driven-d.driven)}
+}
+
 // change is what one more plan adds to a device's charge in a run of minutes.
 type change struct {
 	from, until protocol.Minute
 	charge
 }
 
-// appendChanges compares two charges over the same minutes. One more plan never lowers a charge.
+// appendChanges compares two charges over the same minutes. One more plan never lowers a charge, so the second may be of that plan alone.
 func appendChanges(changes []change, before, after []Span) []change {
 	for len(before) > 0 {
-		was, is := before[0], after[0]
-		c := change{max(was.From, is.From), min(was.Until, is.Until), is.charge().minus(was.charge())}
-		if c.charge != (charge{}) {
-			changes = append(changes, c)
+		was, is := &before[0], &after[0]
+		until := min(was.Until, is.Until)
+		if added := is.charge().above(was.charge()); added.granted|added.load|added.total|added.driven != 0 {
+			changes = append(changes, change{})
+			c := &changes[len(changes)-1]
+			c.from, c.until, c.charge = max(was.From, is.From), until, added
 		}
-		if was.Until == c.until {
+		if was.Until == until {
 			before = before[1:]
 		}
-		if is.Until == c.until {
+		if is.Until == until {
 			after = after[1:]
 		}
 	}

@@ -37,11 +37,12 @@ type Draft struct {
 	changes  []change
 }
 
-// entry is what a draft knows of one account, so that trying a plan costs one walk through its charge, and taking it back none.
+// entry is what a draft knows of one account, so that trying a plan costs one walk through that plan, and taking it back none.
 type entry struct {
 	// opened is its charge with no plan tried, and added what the tried one adds to that.
 	opened []Span
 	added  []change
+	debt   Debt
 }
 
 // Open works out the sums of l from now until the given minute, under a
@@ -54,8 +55,9 @@ func (d *Draft) Open(l *Ledger, h Headroom, normal []protocol.Watts, now, until 
 	d.sums = zeroed(d.sums, n+1)
 	d.entries = slices.Grow(d.entries[:0], len(l.Accounts))[:len(l.Accounts)]
 	for i := range l.Accounts {
-		e := &d.entries[i]
-		e.opened, e.added = l.Accounts[i].appendCharge(e.opened[:0], nil, d.Normal(i), now, until), e.added[:0]
+		a, e := &l.Accounts[i], &d.entries[i]
+		e.debt = a.Debt(d.Normal(i), now)
+		e.opened, e.added = a.appendChargeOf(e.opened[:0], a.Plans, nil, &e.debt, now, until), e.added[:0]
 		var last charge
 		for _, span := range e.opened {
 			step := &d.sums[span.From-now]
@@ -138,7 +140,7 @@ func (d *Draft) Try(account int, p *protocol.Plan) (full protocol.Minute, fits b
 		return m, false
 	}
 	a, e := &d.ledger.Accounts[account], &d.entries[account]
-	d.new = a.appendCharge(d.new[:0], p, d.Normal(account), d.From, d.Until())
+	d.new = a.appendChargeOf(d.new[:0], nil, p, &e.debt, d.From, d.Until())
 	d.changes = appendChanges(d.changes[:0], e.opened, d.new)
 	d.add(e.added, -1)
 	over, broken := d.firstBreach(d.changes)

@@ -15,10 +15,10 @@ func rivals(p, q *protocol.Plan, a, b protocol.Minute) bool {
 	return !slices.ContainsFunc(p.Earlier, between) && !slices.ContainsFunc(q.Earlier, between)
 }
 
-// plansWith yields the plans that may be held, and then one more unless it is nil.
-func (a *Account) plansWith(next *protocol.Plan) func(func(*protocol.Plan) bool) {
+// plansWith yields some plans, and then one more unless it is nil.
+func plansWith(held []*protocol.Plan, next *protocol.Plan) func(func(*protocol.Plan) bool) {
 	return func(yield func(*protocol.Plan) bool) {
-		for _, p := range a.Plans {
+		for _, p := range held {
 			if !yield(p) {
 				return
 			}
@@ -61,8 +61,8 @@ type restartRange struct {
 
 // appendRestartRanges appends those of every two plans that may be held, with one more unless it is nil.
 func (a *Account) appendRestartRanges(ranges []restartRange, next *protocol.Plan, now protocol.Minute) []restartRange {
-	for p := range a.plansWith(next) {
-		for q := range a.plansWith(next) {
+	for p := range plansWith(a.Plans, next) {
+		for q := range plansWith(a.Plans, next) {
 			// A plan's own episodes are rivals too, if its last cut ends before the one before is over.
 			if ranges = appendRivalries(ranges, p, q, now); q == p {
 				break

@@ -54,12 +54,13 @@ func trim(caps protocol.Schedule, follows *protocol.Plan, full, earliest, shorte
 
 // WithoutAdditions returns caps less what they add, in a range of minutes, to the plan that a device follows, which may be nil.
 func WithoutAdditions(caps protocol.Schedule, follows *protocol.Plan, from, until protocol.Minute) protocol.Schedule {
+	followed := cursor{watts: protocol.Free}
+	if follows != nil {
+		followed.rest = follows.Caps
+	}
 	return Rewrite(caps, from, until, func(m protocol.Minute, wanted protocol.Watts) protocol.Watts {
-		held := protocol.Free
-		if follows != nil {
-			held = follows.Caps.At(m)
-		}
-		switch {
+		followed.advance(m)
+		switch held := followed.watts; {
 		case wanted > 0:
 			return max(0, min(wanted, held))
 		case wanted == protocol.Free && held == 0:
