@@ -131,7 +131,7 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		return mustRun, 0, true
 	case (!u.LightAir || !u.Divisible() || s.Shed.Has(k)) && x.outranksCeiling(u, k) || step.Cutting && x.overspent(u, k):
 		return mustRun, 0, true
-	case u.callsUncut(k, step.Hours) || !u.Divisible() && x.overspent(u, k):
+	case u.OnlyPreheated() && u.callsUncut(k, step.Hours) || !u.Divisible() && x.overspent(u, k):
 		return due, 0, true
 	case !u.On && !u.Divisible() && u.Outlasts(step.Hours) && x.orderBegins(u, k+1):
 		return 0, 0, false // its shortest run would last into the cut, and count for a whole step of it

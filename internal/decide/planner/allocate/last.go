@@ -46,10 +46,10 @@ func (x *Section) blindness(k int) float32 {
 // Only the sum of many can be foreseen so. Light air cycles too fast to stay in step.
 func (x *Section) inStep(u *Unit, k int) bool { return u.Felt && !u.LightAir && !x.Local && x.exact(k) }
 
-// misses reports whether a unit is taken to miss some of a turn in step k.
+// misses reports whether a unit is taken to miss some of a turn in step k, which is exact.
 // That slows a recovery, which does harm where it must end before the next peak, or is made over the limit.
 func (x *Section) misses(s *Site, u *Unit, k int) bool {
-	return u.Felt && !u.LightAir && !u.Preheated && x.exact(k) && s.sparesATurn(k) && s.Relief[k] == 0 && (x.Local || x.Feeder.Lift[k] == 0)
+	return u.Felt && !u.LightAir && !u.Preheated && s.sparesATurn(k) && s.Relief[k] == 0 && (x.Local || x.Feeder.Lift[k] == 0)
 }
 
 // doubtsRests reports whether a site's free thermostats count at no less than their mean in step k. Light air has no long rests to doubt.

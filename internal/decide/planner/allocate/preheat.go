@@ -46,10 +46,10 @@ func (x *Section) warms(s *Site, u *Unit, k int) bool {
 	return u.enlisted && !s.pauses && u.stocksUp() && x.preheats(s, k) && !u.Dismissed.Has(k) && (u.held || !early(&x.Steps[k]) || u.warmsEarly(&x.Steps[k]))
 }
 
-// callsUncut reports whether a unit is held only because it was preheated, and would now call for heat with no event.
+// callsUncut reports whether a unit that is held only because it was preheated would now call for heat with no event.
 // It has given nothing, and is owed a turn before it grows any cooler.
 func (u *Unit) callsUncut(k int, hours float32) bool {
-	return u.OnlyPreheated() && u.Coasted(u.Drain[k], hours) > max(u.Band, caughtUp)
+	return u.Coasted(u.Drain[k], hours) > max(u.Band, caughtUp)
 }
 
 // OnlyPreheated reports whether a unit was warmed for a cancelled cut, and has neither a cut to make nor one to recover from.

@@ -11,9 +11,9 @@ import (
 // savingClaim is that of a house which has just begun to cool. A charge keeps better than heat, so it comes before warming any further.
 const savingClaim = caughtUp
 
-// saves reports whether a unit is held for that in step k. It stays so once it would have run out, or its programme would spend what it has kept.
+// saves reports whether a battery is held for that in step k. It stays so once it would have run out, or its programme would spend what it has kept.
 func (x *Section) saves(s *Site, u *Unit, k int) bool {
-	if u.Supply == nil || !u.enlisted || u.Dismissed.Has(k) || !x.worthSaving(u, k) {
+	if !u.enlisted || u.Dismissed.Has(k) || !x.worthSaving(u, k) {
 		return false
 	}
 	if u.OwnSupply(k) > 0 {

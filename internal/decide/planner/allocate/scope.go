@@ -293,8 +293,12 @@ func (u *Unit) Called(orders Orders) bool {
 
 // staysWarm reports whether a unit that has been warmed is kept so in step k, while others' part of the cut comes first. It would otherwise give its heat to theirs.
 func (x *Section) staysWarm(u *Unit, k int) bool {
-	step := &x.Steps[k]
-	return k < max(u.Ideal.LiftUntil, u.Following.LiftUntil) && step.Cutting && u.enlisted && k < x.partOf(step.Cut, &u.InScope).First
+	return x.Steps[k].Cutting && x.awaitsItsPart(u, k)
+}
+
+// awaitsItsPart is the rest of that, which most steps can do without.
+func (x *Section) awaitsItsPart(u *Unit, k int) bool {
+	return k < max(u.Ideal.LiftUntil, u.Following.LiftUntil) && u.enlisted && k < x.partOf(x.Steps[k].Cut, &u.InScope).First
 }
 
 // dismissed reports whether no cut gives any reason to hold a unit in step k.

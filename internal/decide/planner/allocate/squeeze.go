@@ -33,7 +33,7 @@ func (x *Section) squeezed(s *Site, k int) bool {
 // One with a choice of caps is better off with those.
 func (x *Section) bidToEscape(s *Site, i, k int) bool {
 	u := &s.Units[i]
-	if !s.squeezed || u.Divisible() || u.Protected || u.Settles > 0 || u.Debt(k) > recovered {
+	if u.Divisible() || u.Protected || u.Settles > 0 || u.Debt(k) > recovered {
 		return false
 	}
 	draw := min(u.FreeDraw(), u.UntilFull(u.Drain[k], s.hours))

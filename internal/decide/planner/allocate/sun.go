@@ -8,11 +8,11 @@ import (
 // A cap can only limit a battery's charging. One that charges from its panels takes nothing once the sun has gone,
 // whatever turns it gets, so what it misses under a cap is lost until the next day.
 
-// bidForSun enters the claim of such a battery to leave, from some hours before it would store sunshine. It reports whether the unit is one.
+// bidForSun enters the claim of such a battery to leave, from some hours before it would store sunshine. It reports whether a Programmed unit is one.
 // It comes after cold homes until the sun shines, and is then due. The forecast has its usual charging already, so only the rest takes room.
 func (x *Section) bidForSun(s *Site, i, k int) bool {
 	u, step := &s.Units[i], &x.Steps[k]
-	if !u.Programmed() || step.Cutting || u.Lift > 0 || !x.sunIsNear(u, k) {
+	if step.Cutting || u.Lift > 0 || !x.sunIsNear(u, k) {
 		return false
 	}
 	claim := float32(recovered)

@@ -56,12 +56,12 @@ func (x *Section) obey(s *Site, u *Unit, k int) bool {
 	return false
 }
 
-// bidToLeave enters the claim of a unit that uses no turn, or that no cut gives any reason to hold and has little to make up.
-// It reports whether the unit is such a one.
+// bidToLeave enters the claim of a unit that uses no turn, or that no cut gives any reason to hold.
+// It reports false if the latter has too much to make up for that.
 // A thermostat that has been held runs to the top of its swing, so even it must wait for the feeder's room, unless it resumes its own call.
 func (x *Section) bidToLeave(s *Site, i, k int) bool {
 	u, step := &s.Units[i], &x.Steps[k]
-	if !u.Stopped && (!u.dismissed(k) || u.Debt(k) > max(u.Band, recovered)+caughtUp) {
+	if !u.Stopped && u.Debt(k) > max(u.Band, recovered)+caughtUp {
 		return false
 	}
 	b := bid{

@@ -193,7 +193,8 @@ func (s *Store) Begin(k int) {
 		s.Floor = s.Floors[k]
 	}
 	if s.Raised != nil && s.Raised[k] != 0 {
-		s.Lack, s.wallLack = s.Lack+s.Raised[k], s.wallLack+s.Raised[k]
+		s.Lack += s.Raised[k]
+		s.wallLack += s.Raised[k]
 		s.Satisfied, s.switches = s.Raised[k] < 0 && s.Band > 0, 0
 	}
 }
@@ -263,11 +264,11 @@ func (s *Store) Centre() {
 
 // Variance returns that of its draw with no event, at a moment chosen at random.
 func (s *Store) Variance(drain float32) float32 {
-	if s.Surge == 0 {
-		return s.cycling(drain)
+	variance := s.cycling(drain)
+	if s.Surge != 0 { // it comes in runs of a few minutes, and load is judged by the quarter-hour
+		variance += max(s.thaw*min(1, drain/s.Full), min(drain-s.Full, s.Surge-(drain-s.Full))) * s.Surge / 4
 	}
-	// Its surge comes in runs of a few minutes, and load is judged by the quarter-hour.
-	return s.cycling(drain) + max(s.thaw*min(1, drain/s.Full), min(drain-s.Full, s.Surge-(drain-s.Full)))*s.Surge/4
+	return variance
 }
 
 // UsualVariance returns that of a quarter-hour's mean with no event. Light air takes a thermostat through much of its cycle in that time.

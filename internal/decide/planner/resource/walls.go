@@ -28,14 +28,15 @@ func (s *Store) felt(drain, hours float32) (need, mass float32) {
 
 // WholeDebt is Debt for all of its mass, and not only the part that is sensed.
 func (s *Store) WholeDebt(k int) float32 {
-	if s.exchange == 0 {
-		return s.Debt(k)
+	debt := s.Debt(k)
+	if s.exchange != 0 {
+		lead := s.Lack - s.wallLack
+		if s.excusedLead != nil {
+			lead -= s.excusedLead[k]
+		}
+		debt -= lead * (1 - s.air/s.Mass)
 	}
-	lead := s.Lack - s.wallLack
-	if s.excusedLead != nil {
-		lead -= s.excusedLead[k]
-	}
-	return s.Debt(k) - lead*(1-s.air/s.Mass)
+	return debt
 }
 
 // excuseWithWalls works out what a heavy house would lack with no event, as its resident's changes come. It would now lack so many levels.
