@@ -18,6 +18,7 @@ func meanHeldOff(homes []*home, order shard.Order) (mean float64) {
 }
 
 func TestAFeederThatReturnsIsNotAskedTheRaisedAsk(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 100)
 	r.run(180)
 	oak := r.homes[100:]
@@ -39,6 +40,7 @@ func TestAFeederThatReturnsIsNotAskedTheRaisedAsk(t *testing.T) {
 }
 
 func TestAFeederThatReturnsIsArmedForEveryEventThatItMissed(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	oak := r.homes[20:]
 	cutOff(oak, true)
@@ -52,6 +54,7 @@ func TestAFeederThatReturnsIsArmedForEveryEventThatItMissed(t *testing.T) {
 }
 
 func TestNewHomesDoNotStopASectionMakingUp(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.admit(1, 5, 60, 300)
 	r.change(&shard.Enrol{Fleet: grid.Fleet{Homes: []grid.Home{{ID: "new", Transformer: "t0", FloorBelow: 250}}}})
@@ -61,6 +64,7 @@ func TestNewHomesDoNotStopASectionMakingUp(t *testing.T) {
 }
 
 func TestANewOwnerPromisesNothingOnHomesThatTheLastFoundSilent(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	cutOff(r.homes[20:], true)
 	r.run(2)
@@ -75,6 +79,7 @@ func TestANewOwnerPromisesNothingOnHomesThatTheLastFoundSilent(t *testing.T) {
 }
 
 func TestAPreviewNamesAnEventOfItsFeedersOldName(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	order := r.admit(1, 30, 60, 600, onElm)
 	r.rename("birch")
@@ -85,6 +90,7 @@ func TestAPreviewNamesAnEventOfItsFeedersOldName(t *testing.T) {
 }
 
 func TestAHomeTakesItsPromiseToARenamedFeeder(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	order := r.admit(1, 30, 60, 3000, func(order *shard.Order) { order.Feeders = []string{"elm", "oak"} })
 	row := r.state.Transformers[1].Transformer
@@ -101,6 +107,7 @@ func TestAHomeTakesItsPromiseToARenamedFeeder(t *testing.T) {
 }
 
 func TestMinutesThatWereGivenUpAreAskedForAfresh(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	order := r.admit(1, 30, 60, 500)
 	r.freeze() // so that the section answers neither change

@@ -13,6 +13,7 @@ import (
 )
 
 func TestASilentHomeIsPaidForTheCutThatAnAmendmentKeeps(t *testing.T) {
+	t.Parallel()
 	for _, failover := range []bool{false, true} {
 		r := newOneFeeder(t, 2)
 		old := r.admit(1, 30, 60, 1200)
@@ -57,6 +58,7 @@ func TestASilentHomeIsPaidForTheCutThatAnAmendmentKeeps(t *testing.T) {
 // The level rises before the amendment, between it and its cut, in the cut, and after it.
 func TestAnAmendedEventIsSettledAlikeWheneverTheLevelRises(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	settle := func(rises int) (rows []schema.Settlement) {
 		r, step := newOneFeeder(t, 2), 0
 		r.state.Level, r.follower.Level = wire.Format6, wire.Format6

@@ -27,6 +27,7 @@ func newKnownStreet(t *testing.T, limit protocol.Watts) *rig {
 
 func TestTheHoursBeforeALaterEventAreProtected(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const limit = 62_000
 	for _, orderFirst := range []bool{true, false} {
 		r := newKnownStreet(t, limit)
@@ -51,6 +52,7 @@ func TestTheHoursBeforeALaterEventAreProtected(t *testing.T) {
 
 func TestAnEndedOrderTakesItsTurnsOutOfAnEventsPlans(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newKnownStreet(t, 62_000)
 	r.protect(r.standingOrder())
 	r.metered(20, streetOther)
@@ -90,6 +92,7 @@ func (r *rig) suppliedAhead() (sum protocol.Watts) {
 
 func TestSupplyStaysWhileSilentHeatersTurnsRestOnIt(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for name, change := range map[string]func(*rig){
 		"nothing else":     func(*rig) {},
 		"the order's end":  func(r *rig) { r.protect() },
@@ -116,6 +119,7 @@ func (r *rig) removeBatteries() {
 
 func TestBatteriesThatLeaveStopOnceTheirTurnsAreTakenBack(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, frozen := range []bool{false, true} {
 		r := newSuppliedStreet(t)
 		r.change(&shard.Freeze{Frozen: frozen})
@@ -130,6 +134,7 @@ func TestBatteriesThatLeaveStopOnceTheirTurnsAreTakenBack(t *testing.T) {
 // one street in a hundred has one fall a little below 20 °C again, so one street may, by little.
 func TestRecoveryKeepsALimitThatOnlyBatteriesCan(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const streets = 5
 	var coldest []float64
 	var mean float64
@@ -160,6 +165,7 @@ func TestRecoveryKeepsALimitThatOnlyBatteriesCan(t *testing.T) {
 
 func TestAFeedersLimitEndsInNoNewPeak(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const usual = streetOther + 40*1360
 	for _, standing := range []bool{false, true} {
 		r, order := limitedFeeder(t, 62_000)
@@ -182,6 +188,7 @@ func TestAFeedersLimitEndsInNoNewPeak(t *testing.T) {
 
 func TestAnEndedOrderFreesHomesThatNoOtherNeeds(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, c := range []struct {
 		ahead    protocol.Minute
 		failOver bool
@@ -204,6 +211,7 @@ func TestAnEndedOrderFreesHomesThatNoOtherNeeds(t *testing.T) {
 }
 
 func TestAnOrderForLaterHidesNoOverloadBeforeIt(t *testing.T) {
+	t.Parallel()
 	r := newTightStreet(t)
 	r.setLimit(38_000)
 	r.protect(protection.Order{ID: 1, From: r.minute(8 * 60), Until: protection.Standing})
@@ -213,6 +221,7 @@ func TestAnOrderForLaterHidesNoOverloadBeforeIt(t *testing.T) {
 }
 
 func TestAnOrdersEndReachesATransformerThatWasSwitchedToAnotherFeeder(t *testing.T) {
+	t.Parallel()
 	r := newTightStreet(t)
 	order := r.standingOrder()
 	order.Scope.Feeders = []string{"elm"}
@@ -228,6 +237,7 @@ func TestAnOrdersEndReachesATransformerThatWasSwitchedToAnotherFeeder(t *testing
 
 func TestTurnsArePlannedForAColderForecastThatHousesHaveYetToConfirm(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.each(r.upgrade)
 	r.setLimit(74_000)
@@ -252,6 +262,7 @@ func TestTurnsArePlannedForAColderForecastThatHousesHaveYetToConfirm(t *testing.
 }
 
 func TestABatteryInTouchHidesNoOutageFromThePickupForecast(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.addBatteries(r.homes[:1])
 	r.metered(24*60, streetOther)
@@ -268,6 +279,7 @@ func TestABatteryInTouchHidesNoOutageFromThePickupForecast(t *testing.T) {
 
 func TestOneStreetIsNotHeldForAFeederThatHasOthers(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, partial := range []bool{false, true} {
 		r, _ := limitedFeeder(t, 0)
 		order, share := r.standingOrder(), budget.NewShare(budget.Section{Feeder: "elm"}, 1, 1)
@@ -281,6 +293,7 @@ func TestOneStreetIsNotHeldForAFeederThatHasOthers(t *testing.T) {
 }
 
 func TestNoPlanLosesItsFloorWhenARestoreLosesTheOrder(t *testing.T) {
+	t.Parallel()
 	r := newTightStreet(t)
 	backup := roundTrip(t, r.state)
 	r.protect(r.standingOrder())
@@ -305,6 +318,7 @@ func TestNoPlanLosesItsFloorWhenARestoreLosesTheOrder(t *testing.T) {
 
 func TestNewSchedulesLeaveTurnsTheRoomThatBatteriesMake(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newSuppliedStreet(t)
 	for _, h := range r.homes[:3] {
 		r.upgrade(h)
@@ -321,6 +335,7 @@ func TestNewSchedulesLeaveTurnsTheRoomThatBatteriesMake(t *testing.T) {
 
 func TestAnOrdersEndLeavesTheTurnsThatAnotherNeedsLater(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newKnownStreet(t, 62_000)
 	later := protection.Order{ID: 2, From: r.minute(6 * 60), Until: protection.Standing}
 	r.protect(r.standingOrder(), later)
@@ -334,6 +349,7 @@ func TestAnOrdersEndLeavesTheTurnsThatAnotherNeedsLater(t *testing.T) {
 
 func TestAnOrdersEndDoesNotCutARecoveryShort(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newSuppliedStreet(t)
 	r.admit(1, 3, 60, 3000, func(o *shard.Order) { o.Shed = "t0" })
 	r.metered(80, streetOther)
@@ -346,6 +362,7 @@ func TestAnOrdersEndDoesNotCutARecoveryShort(t *testing.T) {
 
 func TestAnEventsReplansLeaveTheTurnsBeforeItAlone(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newKnownStreet(t, 62_000)
 	r.protect(r.standingOrder())
 	r.metered(20, streetOther)

@@ -7,6 +7,7 @@ import (
 )
 
 func TestATurnThatIsKeptFromUnprovenMinutesIsItsEpisodesRestartSlot(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 1)
 	r.run(5)
 	now := r.minute(0)

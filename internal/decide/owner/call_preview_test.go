@@ -12,6 +12,7 @@ import (
 )
 
 func TestAPreviewIsOfASnapshotAndHoldsUpNothing(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	order := r.order(2)
 	atOnce := r.ask(owner.Request{Preview: &order})
@@ -54,6 +55,7 @@ func BenchmarkPreview(b *testing.B) {
 }
 
 func TestAPreviewWaitsForTheCallBeforeItToBeDecided(t *testing.T) {
+	t.Parallel()
 	r := newTown(t)
 	first, second := r.order(1), r.order(2)
 	first.AskPerHome, second.AskPerHome = 300, 300
@@ -67,6 +69,7 @@ func TestAPreviewWaitsForTheCallBeforeItToBeDecided(t *testing.T) {
 }
 
 func TestAnOfferWaitsAMomentForTheAnswersToACancel(t *testing.T) {
+	t.Parallel()
 	for _, answered := range []bool{true, false} {
 		r := newRig(t, 2, 20)
 		for _, stored := range r.state.Transformers {

@@ -9,11 +9,13 @@ import (
 )
 
 func TestAnExtensionIsPromisedItsWattsOnceSilentDevicesReturn(t *testing.T) {
+	t.Parallel()
 	for name, disturb := range map[string]func(*rig){
 		"links down": func(*rig) {},
 		"a failover": func(r *rig) { r.failOver() },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			// promised returns what a call has, and what its extension has at first and in the end.
 			promised := func(extendedInSilence bool) (called, first, last commitment.Watts) {
 				r := newRig(t, 1, 20)

@@ -12,8 +12,10 @@ import (
 )
 
 func TestAPreviewOfAChangeSaysWhatItThenDoes(t *testing.T) {
+	t.Parallel()
 	for name, by := range map[string]protocol.Minute{"cancel": -40, "shorten": -20, "extend": 30} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, 4, 20)
 			order := r.call(1)
 			r.run(30)
@@ -49,6 +51,7 @@ func TestAPreviewOfAChangeSaysWhatItThenDoes(t *testing.T) {
 }
 
 func TestAnEventCountsOnlyTheHomesThatItHolds(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	first := r.call(1)
 	r.run(30)
@@ -75,6 +78,7 @@ func TestAnEventCountsOnlyTheHomesThatItHolds(t *testing.T) {
 }
 
 func TestAPreviewDuringACutPredictsItsLoad(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	first := r.order(1)
 	first.AskPerHome, first.End = 10_000, first.Start+180
@@ -93,6 +97,7 @@ func TestAPreviewDuringACutPredictsItsLoad(t *testing.T) {
 
 func TestAPreviewOfAChangeInAFreezeSaysWhenItsLastPlanEnds(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, limit := range []protocol.Watts{100_000, 75_000} {
 		for _, into := range []int{-5, 4, 30} {
 			for _, by := range []protocol.Minute{30, 60, 120} {
@@ -132,6 +137,7 @@ func TestAPreviewOfAChangeInAFreezeSaysWhenItsLastPlanEnds(t *testing.T) {
 }
 
 func TestAPreviewInAFreezeFindsTheTransformersThatItsEventHolds(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 40, 10)
 	evening := r.order(1)
 	evening.Start, evening.End, evening.AskPerHome = r.minute(400), r.minute(460), 700

@@ -15,6 +15,7 @@ import (
 // The figures may rise for good, as these new homes' models are learned.
 func TestWhatIsAvailableJustAfterAnotherEventDoesNotJumpAndComeBack(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newSilentRig(t, 5, 20, func(fleet *grid.Fleet) {
 		for i := range fleet.Transformers {
 			fleet.Transformers[i].Feeder = "elm"

@@ -142,6 +142,7 @@ func TestNothingIsOfferedBesideAChangeThatHasYetToBeBooked(t *testing.T) {
 }
 
 func TestNoRaiseIsPlannedInAFreeze(t *testing.T) {
+	t.Parallel()
 	r := lightCut(t)
 	r.freeze()
 	if reply := r.replies[r.send(r.raising())]; reply.Err == nil {

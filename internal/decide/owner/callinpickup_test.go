@@ -70,6 +70,7 @@ func TestACutThatIsCalledInAPickupIsPromisedAndMade(t *testing.T) {
 
 func TestACallForTwoHoursIntoAPickupIsStillOfferedNothing(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newPickingStreet(t, 30)
 	r.metered(10, streetOther)
 	order := r.order(1)
@@ -108,6 +109,7 @@ func (r *rig) keepingTheCut(order shard.Order) (kept int) {
 
 func TestPlansTakeOverFromAPickupInTimeAndWithoutACancelledCut(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r, order := cancelInPickup(t)
 	r.metered(65, streetOther)
 	if kept, left := r.keepingTheCut(order), r.outstanding(schema.OutstandingQuery{}); kept > 0 || r.pickingUp() > 0 || !left.InForce() {
@@ -117,6 +119,7 @@ func TestPlansTakeOverFromAPickupInTimeAndWithoutACancelledCut(t *testing.T) {
 
 func TestACancelInAPickupTakesTheCutOutOfMostPlans(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r, order := cancelInPickup(t)
 	r.metered(12, streetOther)
 	kept := r.keepingTheCut(order)
@@ -184,6 +187,7 @@ func TestAPromiseInAPickupNeedsNeitherTheOrderNorAtShortNoticeTheLinks(t *testin
 
 func TestAPickupStillRefusesACallForTheNextHours(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, c := range []struct {
 		outage, after int
 		ahead         protocol.Minute
@@ -199,6 +203,7 @@ func TestAPickupStillRefusesACallForTheNextHours(t *testing.T) {
 
 func TestAShedJustAfterAFlickerIsStillOfferedNothing(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newPickingStreet(t, 1)
 	r.metered(1, streetOther)
 	order := r.order(1)

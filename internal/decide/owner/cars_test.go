@@ -28,6 +28,7 @@ func newCarStreet(t *testing.T) *rig {
 
 func TestCarsQueueAfterAnOutageWithNoLinks(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newCarStreet(t)
 	r.cutPower(60, r.homes...)
 	r.each(func(h *home) { h.deaf, h.mute = true, true })
@@ -66,6 +67,7 @@ func peakAfterAnOutage(t *testing.T, needs float64) protocol.Watts {
 
 func TestCarsWithUsualNeedsKeepTheLimitAfterAnOutageWithNoLinks(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, needs := range []float64{12_000, 16_000, 20_000} {
 		if peak := peakAfterAnOutage(t, needs); peak > carStreetLimit {
 			t.Errorf("with cars that need %.0f Wh, the load reached %d W", needs, peak)
@@ -74,6 +76,7 @@ func TestCarsWithUsualNeedsKeepTheLimitAfterAnOutageWithNoLinks(t *testing.T) {
 }
 
 func TestHeatersLeaveAnEndedOrderBeforeCars(t *testing.T) {
+	t.Parallel()
 	r := newCarStreet(t)
 	r.protect()
 	if r.metered(135, carStreetOther); r.minutesHeld(r.minute(0), r.minute(1440)) > 0 {
@@ -85,6 +88,7 @@ func TestHeatersLeaveAnEndedOrderBeforeCars(t *testing.T) {
 
 func TestHomesThatOverstayAnEndedOrderAreOutstanding(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newCarStreet(t)
 	r.homes[11].deaf, r.homes[11].mute = true, true
 	r.protect()

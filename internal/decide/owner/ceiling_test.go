@@ -7,6 +7,7 @@ import (
 )
 
 func TestCancelsInAFreezeKeepUnderTheLowestOfTheirCeilings(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.setLimit(100_000)
 	r.run(120)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestARestoreOvertakesOneThatWasMadeOnAClockThatWasAhead(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	backup := roundTrip(t, r.state)
 	r.change(&shard.Restore{Generation: 1000})
@@ -29,6 +30,7 @@ func TestARestoreOvertakesOneThatWasMadeOnAClockThatWasAhead(t *testing.T) {
 }
 
 func TestNoCallIsBookedBesidePlansOnAnUnprovenTimeUntilADeviceSpeaks(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.call(1)
 	r.run(20)
@@ -59,6 +61,7 @@ func (r *rig) restartAhead(by protocol.Millis) (correct func()) {
 }
 
 func TestOneReportLetsNoWithdrawalBeBookedOnAnUnwitnessedTime(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	order := r.call(1)
 	r.run(20)
@@ -71,6 +74,7 @@ func TestOneReportLetsNoWithdrawalBeBookedOnAnUnwitnessedTime(t *testing.T) {
 }
 
 func TestAReleaseOnAnUnwitnessedTimeFindsThePlan(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.call(1)
 	r.run(20)
@@ -83,6 +87,7 @@ func TestAReleaseOnAnUnwitnessedTimeFindsThePlan(t *testing.T) {
 }
 
 func TestAnExclusionOnAnUnwitnessedTimeIsOutstanding(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.call(1)
 	r.run(20)
@@ -96,6 +101,7 @@ func TestAnExclusionOnAnUnwitnessedTimeIsOutstanding(t *testing.T) {
 }
 
 func TestAMedicalHomeIsFreedThoughTheTimeIsUnsure(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.call(1)
 	r.run(20)
@@ -107,11 +113,13 @@ func TestAMedicalHomeIsFreedThoughTheTimeIsUnsure(t *testing.T) {
 }
 
 func TestAMedicalHomeIsFreedThoughDoubtedClocksHaveEndedItsPlan(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct{ trusted, markedBefore bool }{
 		"unknown time": {}, "unwitnessed time": {trusted: true},
 		"marked before an unknown time": {markedBefore: true}, "marked before an unwitnessed time": {trusted: true, markedBefore: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, 1, 20)
 			r.call(1)
 			r.run(20)
@@ -139,6 +147,7 @@ func TestAMedicalHomeIsFreedThoughDoubtedClocksHaveEndedItsPlan(t *testing.T) {
 }
 
 func TestAFirstCallOnAnUnwitnessedTimeIsBookedInEverySection(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	r.restartAhead(0)
 	r.run(1)
@@ -157,8 +166,10 @@ func TestAFirstCallOnAnUnwitnessedTimeIsBookedInEverySection(t *testing.T) {
 
 // Devices with no clock have vouched for the time, and the others, whose clocks are right, only listen.
 func TestPlansOnAnUnprovenTimeKeepTheMinutesThatOnlyTheClocksHaveEnded(t *testing.T) {
+	t.Parallel()
 	for name, ahead := range map[string]protocol.Millis{"in the cut": 30 * protocol.OneMinute, "in recovery": 75 * protocol.OneMinute, "after the plans": 12 * protocol.Hour} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, 1, 20)
 			order := r.call(1)
 			r.run(20)
@@ -196,6 +207,7 @@ func TestPlansOnAnUnprovenTimeKeepTheMinutesThatOnlyTheClocksHaveEnded(t *testin
 }
 
 func TestACancelOnARightTimeThatIsUnprovenIsCarriedOutAsOnAProvenOne(t *testing.T) {
+	t.Parallel()
 	var drawn [2]float64
 	for i, unproven := range []protocol.Millis{0, 3 * protocol.Hour} {
 		r := newRig(t, 1, 20)
@@ -219,6 +231,7 @@ func TestACancelOnARightTimeThatIsUnprovenIsCarriedOutAsOnAProvenOne(t *testing.
 }
 
 func TestAReleaseOnAnUnwitnessedTimeIsSettledFromWhenItWasMade(t *testing.T) {
+	t.Parallel()
 	for _, ahead := range []protocol.Millis{0, 12 * protocol.Hour} {
 		r := newRig(t, 1, 20)
 		r.call(1)
@@ -242,6 +255,7 @@ func TestAReleaseOnAnUnwitnessedTimeIsSettledFromWhenItWasMade(t *testing.T) {
 }
 
 func TestAHomeThatIsUnenrolledOnAnUnwitnessedTimeIsSettledUntilThen(t *testing.T) {
+	t.Parallel()
 	for _, ahead := range []protocol.Millis{0, 12 * protocol.Hour} {
 		r := newRig(t, 1, 20)
 		r.call(1)
@@ -260,6 +274,7 @@ func TestAHomeThatIsUnenrolledOnAnUnwitnessedTimeIsSettledUntilThen(t *testing.T
 }
 
 func TestACancelOnClocksThatWereBehindPaysWhatOneOnTheRightTimeDoes(t *testing.T) {
+	t.Parallel()
 	paid := func(behind protocol.Minute) (kWh float64) {
 		r := newRig(t, 1, 20)
 		r.run(60)
@@ -313,6 +328,7 @@ func (t trueTimers) Age(made shard.Timer) protocol.Millis {
 
 func TestAHomeThatLeavesWhileTheTimeIsInDoubtIsPaidAsOnAKnownTime(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for name, leave := range map[string]func(home string) shard.Change{
 		"unenrolled": func(home string) shard.Change { return &shard.Unenrol{Home: home} },
 		"released":   func(home string) shard.Change { return &shard.FreeHome{Home: home, Force: true} },
@@ -366,6 +382,7 @@ func TestAHomeThatLeavesWhileTheTimeIsInDoubtIsPaidAsOnAKnownTime(t *testing.T) 
 }
 
 func TestAnEventThatAForcedGateLostCutsNobodyThoughTheClocksWereAhead(t *testing.T) {
+	t.Parallel()
 	for _, ahead := range []protocol.Millis{0, protocol.Hour, 12 * protocol.Hour} {
 		r := newRig(t, 1, 20)
 		r.run(60)
@@ -392,6 +409,7 @@ func TestAnEventThatAForcedGateLostCutsNobodyThoughTheClocksWereAhead(t *testing
 }
 
 func TestNoImportIsConfirmedWhileTheTimeIsNotKnown(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 4)
 	r.run(1)
 	history := []grid.History{{Transformer: "t0", Start: r.minute(-120), Interval: 60, Load: []protocol.Watts{20_000}}}
@@ -407,6 +425,7 @@ func TestNoImportIsConfirmedWhileTheTimeIsNotKnown(t *testing.T) {
 }
 
 func TestAnImportOutlastsAWrongTimeThatNothingVetoed(t *testing.T) {
+	t.Parallel()
 	peakAfter := func(ahead protocol.Millis, minutes int) float64 {
 		r := newRig(t, 1, 4)
 		r.setLimit(100_000)
@@ -437,6 +456,7 @@ func TestAnImportOutlastsAWrongTimeThatNothingVetoed(t *testing.T) {
 }
 
 func TestAnImportThatCannotBeKeptIsNotConfirmedAndThenReplaced(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 4)
 	r.setLimit(100_000)
 	r.run(20)

@@ -33,6 +33,7 @@ var disarmings = map[string]func(*rig){
 
 func TestOnlyAnExclusionEndsAPickupWithNoRoom(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	streets := map[string]func(*testing.T) *rig{"with turns": newStandingStreet, "with none": func(t *testing.T) *rig { return newRoomyStandingStreet(t, 3000) }}
 	for name, disarm := range disarmings {
 		for kind, newStreet := range streets {
@@ -61,6 +62,7 @@ func TestOnlyAnExclusionEndsAPickupWithNoRoom(t *testing.T) {
 }
 
 func TestACallAsThePowerFailsEndsNoPickup(t *testing.T) {
+	t.Parallel()
 	for _, cancelled := range []bool{false, true} {
 		r := newRoomyStandingStreet(t, 3000)
 		restore := r.losePower(r.homes...)
@@ -80,6 +82,7 @@ func TestACallAsThePowerFailsEndsNoPickup(t *testing.T) {
 }
 
 func TestAShorterOrderKeepsItsSchedulesInAFreeze(t *testing.T) {
+	t.Parallel()
 	r := newRoomyStandingStreet(t, 3000)
 	disarmings["a shorter order is left in a freeze"](r)
 	end := r.minute(600)
@@ -93,6 +96,7 @@ func TestAShorterOrderKeepsItsSchedulesInAFreeze(t *testing.T) {
 
 func TestAnExclusionOutlastsAnyOutage(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for name, exclude := range exclusions {
 		for _, hours := range []int{7, 60} {
 			r := newRoomyStandingStreet(t, 9000)
@@ -114,6 +118,7 @@ func TestAnExclusionOutlastsAnyOutage(t *testing.T) {
 }
 
 func TestHeatersThatComeToNeedTheirStripsAreNotFreedTogether(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.setLimit(200_000)
 	r.each(r.upgrade)

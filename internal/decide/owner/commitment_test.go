@@ -24,6 +24,7 @@ func (r *rig) decide(order shard.Order) commitment.Watts {
 }
 
 func TestNoWattIsPromisedTwice(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	r.call(1)
 	r.run(20)
@@ -47,6 +48,7 @@ func TestNoWattIsPromisedTwice(t *testing.T) {
 }
 
 func TestExtensionIntoAnotherEventGetsOnlyWhatIsLeft(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	first, second := r.call(1), r.order(2)
 	second.Start, second.End, second.AskPerHome = first.End+30, first.End+90, 3000
@@ -61,6 +63,7 @@ func TestExtensionIntoAnotherEventGetsOnlyWhatIsLeft(t *testing.T) {
 }
 
 func TestEveryOneOfManyEventsHasItsRecordAndItsRows(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	const events = protocol.MaxEvents + 2
 	order := r.order(0)
@@ -80,6 +83,7 @@ func TestEveryOneOfManyEventsHasItsRecordAndItsRows(t *testing.T) {
 }
 
 func TestBalanceSaysWhatARestrictionHasTakenAway(t *testing.T) {
+	t.Parallel()
 	for cause, restrict := range map[string]func(*rig) shard.Change{
 		schema.CauseWithdrawn: func(r *rig) shard.Change {
 			var enrol shard.Enrol
@@ -121,6 +125,7 @@ func TestBalanceSaysWhatARestrictionHasTakenAway(t *testing.T) {
 }
 
 func TestPreviewOfALaterDayCountsItsHomes(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	order := r.order(0)
 	order.Start, order.End = r.minute(30*60), r.minute(31*60)
@@ -130,6 +135,7 @@ func TestPreviewOfALaterDayCountsItsHomes(t *testing.T) {
 }
 
 func TestALaterEventIsBookedWhileRestartSlotsBelongToAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.each(r.upgrade)
 	r.run(120)
@@ -143,6 +149,7 @@ func TestALaterEventIsBookedWhileRestartSlotsBelongToAnEarlierOne(t *testing.T) 
 }
 
 func TestVersion1HomesAreArmedForALaterEventOnceTheEarlierIsOver(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.run(120)
 	r.admit(1, 10, 60, 1000)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestADeviceThatWasListedAsAwayHasFiveMinutesToAnswerToo(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.run(30)
 	r.each(func(h *home) { h.deaf = true })
@@ -22,6 +23,7 @@ func TestADeviceThatWasListedAsAwayHasFiveMinutesToAnswerToo(t *testing.T) {
 }
 
 func TestADeviceIsNotBlamedForAnAnswerThatItsOwnerCannotCommit(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.run(30)
 	r.each(func(h *home) { h.deaf = true })

@@ -11,6 +11,7 @@ import (
 
 // A device reports seldom and always asks the time, over a link that loses, delays and repeats, as in the acceptance test's winter.
 func TestNoLuckOfALinkMakesASoundDeviceForgetful(t *testing.T) {
+	t.Parallel()
 	const gap, acknowledged = 225 * protocol.Second, 10
 	type arrival struct {
 		at       protocol.Instant

@@ -32,6 +32,7 @@ func (r *rig) committedReserve() protocol.Watts {
 }
 
 func TestTheWholeDrawOfDevicesThatDisobeyTheirHubsIsReserved(t *testing.T) {
+	t.Parallel()
 	calm, r := hubsInACut(t), hubsInACut(t)
 	for _, h := range r.homes[:4] {
 		h.misreport = func(report *protocol.Report) {
@@ -50,6 +51,7 @@ func TestTheWholeDrawOfDevicesThatDisobeyTheirHubsIsReserved(t *testing.T) {
 }
 
 func TestTheWholeDrawOfAHeaterWhoseHubFallsSilentInItsTurnIsSoonReserved(t *testing.T) {
+	t.Parallel()
 	calm, r := hubsInACut(t), hubsInACut(t)
 	inTurn := func(h *home) bool {
 		return h.power > 0 && h.heater.Mode() == protocol.ModePlan && h.heater.Plan().End() > r.minute(15)
@@ -69,6 +71,7 @@ func TestTheWholeDrawOfAHeaterWhoseHubFallsSilentInItsTurnIsSoonReserved(t *test
 }
 
 func TestAHubThatFallsSilentInACutIsAllowedForAndNamed(t *testing.T) {
+	t.Parallel()
 	calm, r := hubsInACut(t), hubsInACut(t)
 	h := r.held()
 	h.mute, h.deaf = true, true
@@ -97,6 +100,7 @@ func TestAHubThatFallsSilentInACutIsAllowedForAndNamed(t *testing.T) {
 }
 
 func TestHomesHeldBySetpointArePromisedLessInALongCut(t *testing.T) {
+	t.Parallel()
 	offer := func(misreport func(*protocol.Report)) commitment.Watts {
 		r := newSilentRig(t, 1, 20)
 		r.each(func(h *home) { h.misreport = misreport })
@@ -111,6 +115,7 @@ func TestHomesHeldBySetpointArePromisedLessInALongCut(t *testing.T) {
 }
 
 func TestTheWholeDrawsOfDevicesThatStoppedHubsGaveBackAreReserved(t *testing.T) {
+	t.Parallel()
 	calm, r := hubsInACut(t), hubsInACut(t)
 	for _, h := range r.homes[:4] {
 		h.misreport = func(report *protocol.Report) {
@@ -130,6 +135,7 @@ func TestTheWholeDrawsOfDevicesThatStoppedHubsGaveBackAreReserved(t *testing.T) 
 }
 
 func TestAWithdrawalsTurnCoversTheStripsOfAHeaterThatRunsThem(t *testing.T) {
+	t.Parallel()
 	const strips = 5000
 	r := newSilentRig(t, 1, 20, func(fleet *grid.Fleet) {
 		for i := range fleet.Devices {
@@ -151,6 +157,7 @@ func TestAWithdrawalsTurnCoversTheStripsOfAHeaterThatRunsThem(t *testing.T) {
 
 func TestADeadHubIsNamedLongAfterItsPlan(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for last, want := range map[protocol.Abilities]bool{0: true, protocol.GivenBack: false} {
 		r := newSilentRig(t, 1, 20)
 		r.each(func(h *home) { h.misreport = tethered })
@@ -172,6 +179,7 @@ func TestADeadHubIsNamedLongAfterItsPlan(t *testing.T) {
 }
 
 func TestADeadHubIsNamedThoughItsDeviceDisobeyed(t *testing.T) {
+	t.Parallel()
 	for last, want := range map[protocol.Abilities]bool{0: true, protocol.GivenBack: false} {
 		r := hubsInACut(t)
 		h := r.held()
@@ -192,6 +200,7 @@ func TestADeadHubIsNamedThoughItsDeviceDisobeyed(t *testing.T) {
 
 // Such a hub tells of a power cut, and its total lacks all that the device drew meanwhile.
 func TestAHubThatWasUnpluggedEarnsNothingForThatTime(t *testing.T) {
+	t.Parallel()
 	for _, clockless := range []int{0, 20} {
 		r := newSilentRig(t, 1, 20)
 		r.each(func(h *home) { h.misreport = tethered })

@@ -15,6 +15,7 @@ import (
 
 // Lost plans count at rated power throughout, so the ledger has no room for a home whose own plan it knows.
 func TestAnExcludedHomeIsLetGoAmongLostPlans(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.each(func(h *home) { h.keepsPlanToItself = true })
 	first := r.order(1)
@@ -59,10 +60,12 @@ func cancelAmongLostPlans(t *testing.T, limit protocol.Watts, into int, deaf boo
 // The turns in lost plans were fitted beside their neighbours being off, and may begin long after a neighbour is lifted.
 func TestACancelAmongLostPlansAddsNoOverload(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const otherLoad, night = 30_000, 13 * 60
 	for _, limit := range []protocol.Watts{100_000, 72_000, 66_000} {
 		for _, into := range []int{15, 60, 100} {
 			t.Run(fmt.Sprint(limit, " after ", into), func(t *testing.T) {
+				t.Parallel()
 				leftAlone := otherLoad + cancelAmongLostPlans(t, limit, into, true).peakQuarterHour(night)
 				r := cancelAmongLostPlans(t, limit, into, false)
 				peak := otherLoad + r.peakQuarterHour(night)
@@ -80,6 +83,7 @@ func TestACancelAmongLostPlansAddsNoOverload(t *testing.T) {
 }
 
 func TestACancelLiftsLostPlansWhereTheWorstCaseFits(t *testing.T) {
+	t.Parallel()
 	r := cancelAmongLostPlans(t, 100_000, 15, false)
 	r.run(60)
 	r.each(func(h *home) {
@@ -90,6 +94,7 @@ func TestACancelLiftsLostPlansWhereTheWorstCaseFits(t *testing.T) {
 }
 
 func TestALostCutThatIsStillToComeStands(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.run(2)
 	backup := roundTrip(t, r.state)
@@ -103,6 +108,7 @@ func TestALostCutThatIsStillToComeStands(t *testing.T) {
 }
 
 func TestALostPlanIsNoPartOfALaterEventThatHasItsID(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.run(2)
 	backup := roundTrip(t, r.state)
@@ -124,6 +130,7 @@ func TestALostPlanIsNoPartOfALaterEventThatHasItsID(t *testing.T) {
 }
 
 func TestALostPlanIsNotCreditedToAnEventThatWasCancelled(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.run(2)
 	order := r.admit(1, 30, 60, 1000)
@@ -143,6 +150,7 @@ func TestALostPlanIsNotCreditedToAnEventThatWasCancelled(t *testing.T) {
 }
 
 func TestTwoDevicesOfALaterGenerationCanStillBeFreed(t *testing.T) {
+	t.Parallel()
 	for _, sendsBack := range []bool{true, false} {
 		r := newRig(t, 1, 20)
 		r.run(2)
@@ -170,6 +178,7 @@ func TestTwoDevicesOfALaterGenerationCanStillBeFreed(t *testing.T) {
 }
 
 func TestASuspendedPlanIsNotSentToADeviceThatNeverHadIt(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.run(2)
 	r.each(func(h *home) { h.deaf = true })
@@ -192,6 +201,7 @@ func TestASuspendedPlanIsNotSentToADeviceThatNeverHadIt(t *testing.T) {
 }
 
 func TestADeviceThatSendsBackALaterPlanMayStillOweForAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.run(2)
 	backup := roundTrip(t, r.state)
@@ -216,6 +226,7 @@ func TestADeviceThatSendsBackALaterPlanMayStillOweForAnEarlierOne(t *testing.T) 
 }
 
 func TestAfterAForcedGateASilentDeviceKeepsOnlyItselfOut(t *testing.T) {
+	t.Parallel()
 	for name, overrules := range map[string][]shard.Overrule{
 		"forced":                {{Generation: 1, Torn: true, Forced: true}},
 		"restored":              {{Generation: 1}},
@@ -223,6 +234,7 @@ func TestAfterAForcedGateASilentDeviceKeepsOnlyItselfOut(t *testing.T) {
 		"forced, then restored": {{Generation: 1, Torn: true, Forced: true}, {Generation: 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, 1, 20)
 			silent := r.homes[19]
 			silent.deaf, silent.mute = true, true
@@ -249,6 +261,7 @@ func TestAfterAForcedGateASilentDeviceKeepsOnlyItselfOut(t *testing.T) {
 
 // The silent device may hold a lost plan with a turn in any minute.
 func TestACutBesideADoubtedDeviceLeavesRoomForAllOfIt(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	row := r.state.Transformers[0].Transformer
 	row.Limit = 75_000
@@ -278,6 +291,7 @@ func TestACutBesideADoubtedDeviceLeavesRoomForAllOfIt(t *testing.T) {
 }
 
 func TestASuspendedPlanIsNotSentToADeviceThatHoldsAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	for _, limit := range []protocol.Watts{100_000, 72_000, 68_000} {
 		for _, away := range []int{1, 100} {
 			t.Run(fmt.Sprint(limit, " ", away), func(t *testing.T) {
@@ -320,6 +334,7 @@ func TestASuspendedPlanIsNotSentToADeviceThatHoldsAnEarlierOne(t *testing.T) {
 }
 
 func TestACutThatPassedBeforeARestoredClusterRanIsSettled(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.run(60)
 	order := r.admit(1, 10, 120, 1000)
@@ -349,6 +364,7 @@ func TestACutThatPassedBeforeARestoredClusterRanIsSettled(t *testing.T) {
 }
 
 func TestACallBesideLostPlansSaysThatItWaitsForThem(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.run(60)
 	order := r.admit(1, 10, 120, 1000)
@@ -363,6 +379,7 @@ func TestACallBesideLostPlansSaysThatItWaitsForThem(t *testing.T) {
 }
 
 func TestASilentDeviceInDoubtCanBeReleasedThoughNoPlanOfItsIsKnown(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 2)
 	cutOff(r.homes, true)
 	r.change(&shard.Overrule{Generation: 1, Torn: true, Forced: true})

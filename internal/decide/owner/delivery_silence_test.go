@@ -26,6 +26,7 @@ func (r *rig) available(feeder string) commitment.Watts {
 }
 
 func TestASurgeOfReturnsHidesNoSilence(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 150)
 	cutOff(r.homes, true)
 	r.run(5)
@@ -37,6 +38,7 @@ func TestASurgeOfReturnsHidesNoSilence(t *testing.T) {
 }
 
 func TestEveryTransformerInASurgeOfReturnsIsArmed(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 12, 20)
 	cutOff(r.homes[40:], true)
 	r.run(2)
@@ -51,6 +53,7 @@ func TestEveryTransformerInASurgeOfReturnsIsArmed(t *testing.T) {
 }
 
 func TestDevicesThatReportSlowlyAreNotSilent(t *testing.T) {
+	t.Parallel()
 	r := newSilentRig(t, 1, 40)
 	for range 6 {
 		r.each(r.report)
@@ -64,6 +67,7 @@ func TestDevicesThatReportSlowlyAreNotSilent(t *testing.T) {
 }
 
 func TestNothingIsExpectedOfPlansThatGoUnanswered(t *testing.T) {
+	t.Parallel()
 	for _, mute := range []bool{false, true} {
 		r := newRig(t, 1, 20)
 		r.each(func(h *home) { h.deaf, h.mute = true, mute })
@@ -85,6 +89,7 @@ func TestNothingIsExpectedOfPlansThatGoUnanswered(t *testing.T) {
 }
 
 func TestModelsSurviveARenameAndAFailover(t *testing.T) {
+	t.Parallel()
 	for wait := range 17 {
 		r := newRig(t, 1, 20)
 		r.run(20)
@@ -110,6 +115,7 @@ func (r *rig) rename(feeder string) {
 
 func TestADeviceThatTakesNoPlanIsNotPromisedAgainUntilItAnswersOne(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.run(120)
 	offered := func() commitment.Watts {

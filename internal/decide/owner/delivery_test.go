@@ -10,6 +10,7 @@ import (
 )
 
 func TestPlansAreRepeatedOnlyOnceAnswersStopPouringIn(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 200, 20)
 	r.each(func(h *home) { h.mute = true })
 	r.call(1)
@@ -37,6 +38,7 @@ func TestPlansAreRepeatedOnlyOnceAnswersStopPouringIn(t *testing.T) {
 }
 
 func TestASurveyWaitsForACallToALargeShard(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 100, 20)
 	surveyed := func() time.Time { return r.view(owner.Query{Status: true}).Status.AsOf }
 	before := surveyed()
@@ -50,6 +52,7 @@ func TestASurveyWaitsForACallToALargeShard(t *testing.T) {
 }
 
 func TestALargeShardsSectionsTakeTheirSecondRoundsApart(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 100, 20)
 	late := []*home{r.homes[0], r.homes[20]} // one on each feeder
 	late[0].mute, late[1].mute = true, true

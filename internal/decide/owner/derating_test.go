@@ -13,6 +13,7 @@ import (
 // be let go all the same, with nothing granted past the headroom, and without restarting together.
 func TestHomesAreLetGoInTurnBehindATransformerDeratedBelowTheirNormalDraw(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	usual := newRig(t, 1, 20).peakQuarterHour(12 * 60)
 	r := newRig(t, 1, 20)
 	r.run(120)
@@ -43,6 +44,7 @@ func (r *rig) peakQuarterHour(minutes int) (peak protocol.Watts) {
 // The rig has no history and no meters, so it sees little room at any hour.
 func TestShortCutOnTheFirstDayIsOverWithinSixHours(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for limit := protocol.Watts(60_000); limit <= 66_000; limit += 2000 {
 		r := newRig(t, 1, 20)
 		r.setLimit(limit)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAnExtensionsPreviewAllowsForARecoveryInItsScope(t *testing.T) {
+	t.Parallel()
 	r := newSilentRig(t, 4, 20, func(fleet *grid.Fleet) {
 		for i, feeder := range []string{"elm", "elm", "elm", "oak"} {
 			fleet.Transformers[i].Feeder = feeder

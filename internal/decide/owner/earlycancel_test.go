@@ -41,6 +41,7 @@ func noEventPeak(t *testing.T) protocol.Watts { return newRoomyFeeder(t, false).
 
 func TestHomesWaitAfterACancelInPreheatingOnlyWhileTheFeederIsFull(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	usual, r := noEventPeak(t), newRoomyFeeder(t, false)
 	r.cancelInPreheating()
 	r.run(int(shard.Notice))
@@ -53,6 +54,7 @@ func TestHomesWaitAfterACancelInPreheatingOnlyWhileTheFeederIsFull(t *testing.T)
 
 func TestCancelInPreheatingFreesResumingThermostatsAtOnceAndMakesNoPeak(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	usual, r := noEventPeak(t), newRoomyFeeder(t, true)
 	r.cancelInPreheating()
 	if held, left := r.heldHomes(r.minute(shard.Notice), r.minute(protocol.Horizon)), r.outstanding(schema.OutstandingQuery{}); held > 0 || !left.InForce() {
@@ -65,6 +67,7 @@ func TestCancelInPreheatingFreesResumingThermostatsAtOnceAndMakesNoPeak(t *testi
 
 // The ledger charges every home that has been held for a whole run, so these streets cannot free them all at once.
 func TestNoResumingThermostatWaitsInTheColdAfterACancelInPreheating(t *testing.T) {
+	t.Parallel()
 	const calling = 20.45 // the bottom of the swing, less a few minutes' notice
 	for limit := protocol.Watts(70_000); limit <= 86_000; limit += 4000 {
 		r := newSilentRig(t, 1, 20)
@@ -98,6 +101,7 @@ func wantWarningsExactlyWhereHomesWait(t *testing.T, r *rig) {
 
 func TestPreheatedHomesLeaveACancelledEventWithNoPeakAndNoCold(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const calling = 20.45 // the bottom of the swing, less a few minutes' notice
 	usual, r := noEventPeak(t), newRoomyFeeder(t, false)
 	order := r.admit(1, 60, 60, 1300, func(order *shard.Order) { order.CeilingPct = 0 })
@@ -129,6 +133,7 @@ func TestPreheatedHomesLeaveACancelledEventWithNoPeakAndNoCold(t *testing.T) {
 
 func TestACancelAfterLongPreheatingOfResumingThermostatsMakesNoPeak(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, notice := range []protocol.Minute{60, 120, 240} {
 		t.Run(fmt.Sprint(notice), func(t *testing.T) {
 			t.Parallel()
@@ -144,6 +149,7 @@ func TestACancelAfterLongPreheatingOfResumingThermostatsMakesNoPeak(t *testing.T
 }
 
 func TestPreheatedHomesAreFreedAtOnceOnlyWhereThereIsRoom(t *testing.T) {
+	t.Parallel()
 	for i := range 4 {
 		resumes, roomy := i%2 == 0, i < 2
 		r := newSilentRig(t, 1, 20)
@@ -176,6 +182,7 @@ func TestPreheatedHomesAreFreedAtOnceOnlyWhereThereIsRoom(t *testing.T) {
 
 func TestACancelInPreheatingSaysWhenTheTurnsEnd(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newRoomyFeeder(t, false)
 	order := r.admit(1, 60, 240, 1300, func(order *shard.Order) { order.CeilingPct = 0 })
 	r.run(50)
@@ -200,6 +207,7 @@ func TestACancelInPreheatingSaysWhenTheTurnsEnd(t *testing.T) {
 // The control group asks as soon as the shard has the cancel, so the owner may answer between any two entries.
 func TestACancelsAnswerNamesTheEndOfThePlansThatItBrings(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, obstacle := range []string{"healthy", "frozen", "reserving"} {
 		for _, after := range []int{50, 80} {
 			t.Run(fmt.Sprint(obstacle, " ", after), func(t *testing.T) {
@@ -234,6 +242,7 @@ func TestACancelsAnswerNamesTheEndOfThePlansThatItBrings(t *testing.T) {
 
 func TestAnEarlierCutDoesNotChangeHowPreheatedHomesLeave(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	leave := func(earlier bool) (outstanding int, peak protocol.Watts) {
 		r := newRoomyFeeder(t, true)
 		if earlier {
@@ -254,6 +263,7 @@ func TestAnEarlierCutDoesNotChangeHowPreheatedHomesLeave(t *testing.T) {
 
 // The first cancel comes before any home is warm, and the second once all are. Their turns are then the second's recovery, and no cut of the first.
 func TestAHomeThatLeavesOneCancelledEventInItsTurnIsNotHeldForAnother(t *testing.T) {
+	t.Parallel()
 	r, first := newStreetWithNotice(t, 72_000, 180)
 	r.endCut(first)
 	second := r.admit(2, 100, 60, 1000)

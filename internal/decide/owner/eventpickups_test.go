@@ -31,6 +31,7 @@ func (r *rig) meteredUntil(m protocol.Minute) protocol.Watts {
 
 func TestAnEventsPlansHavePickupSchedulesBeforeAndAfterItsCut(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, orderFirst := range []bool{true, false} {
 		r, order := newBookedStreet(t, orderFirst)
 		for _, at := range []protocol.Minute{r.minute(1), order.Start - 150, order.End + 30} {
@@ -47,6 +48,7 @@ func TestAnEventsPlansHavePickupSchedulesBeforeAndAfterItsCut(t *testing.T) {
 
 func TestACutIsMadeAfterAnEarlierOutage(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, outage := range []struct{ before, minutes int }{{125, 1}, {125, 30}, {240, 60}, {600, 120}} {
 		r, order := newBookedStreet(t, true)
 		r.meteredUntil(order.Start - protocol.Minute(outage.before))
@@ -60,6 +62,7 @@ func TestACutIsMadeAfterAnEarlierOutage(t *testing.T) {
 
 func TestAnOutageInARecoveryEndsUnderTheLimit(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, linked := range []bool{true, false} {
 		r, order := newBookedStreet(t, true)
 		r.meteredUntil(order.End + 30)
@@ -75,6 +78,7 @@ func TestAnOutageInARecoveryEndsUnderTheLimit(t *testing.T) {
 
 func TestACutIsMadeAfterAnOutageThatItsOrderBarelyOutlasts(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, outage := range []struct{ before, minutes int }{{125, 1}, {125, 30}, {240, 60}} {
 		for _, runsOut := range []bool{true, false} {
 			r, order := newBookedStreet(t, true)

@@ -169,6 +169,7 @@ func (w *witnessed) delay() {
 
 func TestADeviceIsNotPaidByFiguresThatAreFrozenLateOrNotBorneOut(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	ignore := func(w *witnessed) { w.ignoring = true; w.freeze() }
 	burnGas := func(w *witnessed) { w.gas = true }
 	for name, c := range map[string]struct {
@@ -233,6 +234,7 @@ func TestADeviceIsNotPaidByFiguresThatAreFrozenLateOrNotBorneOut(t *testing.T) {
 
 func TestAHomeOnTheWrongTransformerIsNotTakenToBurnGas(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	w := newWitnessed(t, 1)
 	w.streetMeters, w.misplaced = true, true
 	for _, row := range w.settled() {
@@ -244,6 +246,7 @@ func TestAHomeOnTheWrongTransformerIsNotTakenToBurnGas(t *testing.T) {
 
 func TestWithNoMeterARelayOnGasIsKnownToBePaid(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	w := newWitnessed(t, 1)
 	w.gas = true
 	var paid float64

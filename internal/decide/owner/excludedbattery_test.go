@@ -11,6 +11,7 @@ import (
 
 // The batteries have turns between two cuts, and the room for an earlier restart slot is held by heaters that are out of reach.
 func TestAnExcludedBatteryStopsSupplyingThoughItsSlotCannotMove(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		after   int
 		exclude func(*rig, *home, shard.Order)

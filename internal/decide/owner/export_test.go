@@ -19,6 +19,7 @@ func (r *rig) supplied() (sum protocol.Watts) {
 
 func TestDeratingReachesBatteriesThatExport(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const limit = 40_000
 	for _, name := range []string{"healthy", "frozen"} {
 		for _, away := range []int{0, 5} {
@@ -67,6 +68,7 @@ func newBatteryStreet(t *testing.T, exports bool, minutes int) *rig {
 
 func TestBatteriesRefillWithinADeratedLimit(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const limit = 64_000
 	for _, name := range []string{"healthy", "frozen"} {
 		r := newBatteryStreet(t, true, 30)
@@ -81,6 +83,7 @@ func TestBatteriesRefillWithinADeratedLimit(t *testing.T) {
 // Thermostats with no cap count at their mean here, since no plan says when they run.
 func TestRefillsArePutOffUntilThereIsRoomInAFreeze(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const mean = 1364
 	for _, limit := range []protocol.Watts{64_000, 72_000} {
 		for _, after := range []int{3, 30, 65, 100} {

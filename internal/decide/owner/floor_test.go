@@ -23,6 +23,7 @@ func (r *rig) atFloor(minutes int) int {
 
 func TestFirstPlansAloneTakeNoHomeToItsFloor(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for limit := protocol.Watts(62_000); limit <= 68_000; limit += 1000 {
 		r := newRig(t, 1, 20)
 		r.setLimit(limit)
@@ -39,6 +40,7 @@ func TestFirstPlansAloneTakeNoHomeToItsFloor(t *testing.T) {
 
 func TestDeratingBelowTheNormalDrawTakesNoHomeToItsFloor(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, c := range []struct {
 		after int
 		limit protocol.Watts
@@ -55,6 +57,7 @@ func TestDeratingBelowTheNormalDrawTakesNoHomeToItsFloor(t *testing.T) {
 }
 
 func TestNoPlanIsIssuedWithAFloorUnderTwelveDegrees(t *testing.T) {
+	t.Parallel()
 	r, order := newStreet(t, 100_000)
 	r.run(70)
 	r.freeze()
@@ -73,6 +76,7 @@ func TestNoPlanIsIssuedWithAFloorUnderTwelveDegrees(t *testing.T) {
 
 func TestSecondPlansOnATightTransformerKeepHomesWarm(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const setpoint, deepest = 21, 1.95
 	for limit := protocol.Watts(66_000); limit <= 72_000; limit += 2000 {
 		r := newRig(t, 1, 20)

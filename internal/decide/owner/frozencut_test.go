@@ -44,6 +44,7 @@ func (r *rig) needlessCaps(end protocol.Minute, limit protocol.Watts) (minutes i
 
 func TestADeratingInAFreezeCapsNoFreeMinuteOfACutThatHasRoom(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, ask := range []protocol.Watts{300, 900} {
 		for _, limit := range []protocol.Watts{45_000, 56_000, 62_000} {
 			t.Run(fmt.Sprint(ask, " ", limit), func(t *testing.T) {

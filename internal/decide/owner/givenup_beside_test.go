@@ -13,6 +13,7 @@ import (
 // Many of the other cut's homes are rightly held just as they were.
 func TestNoHomeInTouchStaysOutstandingWhenOneOfTwoCutsGivesUpMinutes(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, c := range []struct {
 		stays, goes protocol.Watts
 		// left is what remains of the second cut.

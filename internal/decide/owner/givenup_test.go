@@ -57,6 +57,7 @@ func (r *rig) plansSent() (n int) {
 func frozenOrNot(t *testing.T, test func(t *testing.T, r *rig, obstruct func())) {
 	for _, name := range []string{"healthy", "frozen", "frozen in an upgrade", "upgraded after one wave"} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newTown(t)
 			test(t, r, func() { obstacles[name](r) })
 		})
@@ -65,6 +66,7 @@ func frozenOrNot(t *testing.T, test func(t *testing.T, r *rig, obstruct func()))
 
 func TestSmallEventKeepsOnlyItsShareOfACancelledCut(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	frozenOrNot(t, func(t *testing.T, r *rig, obstruct func()) {
 		const usual = 200 * 1360 // what the houses lose
 		r.admit(1, 12, 120, 100)
@@ -80,6 +82,7 @@ func TestSmallEventKeepsOnlyItsShareOfACancelledCut(t *testing.T) {
 }
 
 func TestEachOfSeveralCancelledCutsLeavesThePlans(t *testing.T) {
+	t.Parallel()
 	r := newTown(t)
 	var orders []shard.Order
 	for i := range protocol.Minute(4) {
@@ -102,6 +105,7 @@ func TestEachOfSeveralCancelledCutsLeavesThePlans(t *testing.T) {
 
 func TestCancelledCutLeavesThePlansOfAnEarlierOne(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	frozenOrNot(t, func(t *testing.T, r *rig, obstruct func()) {
 		r.each(r.upgrade) // version 1 gets no plan for the later cut yet
 		r.run(1)
@@ -121,6 +125,7 @@ func TestCancelledCutLeavesThePlansOfAnEarlierOne(t *testing.T) {
 }
 
 func TestNoPlanForALaterEventBringsACancelledCutBack(t *testing.T) {
+	t.Parallel()
 	r := newTown(t)
 	first := r.admit(1, 25, 30, 1500)
 	r.admit(2, 400, 30, 1000)
@@ -134,6 +139,7 @@ func TestNoPlanForALaterEventBringsACancelledCutBack(t *testing.T) {
 }
 
 func TestSilentHomeIsOutstandingForEachChangeThatItHasMissed(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	orders := []shard.Order{r.admit(1, 14, 60, 1000), r.admit(2, 4*60, 60, 1000)}
 	r.run(2)
@@ -154,6 +160,7 @@ func TestSilentHomeIsOutstandingForEachChangeThatItHasMissed(t *testing.T) {
 }
 
 func TestHomeWithTwoDevicesIsOutstandingOnce(t *testing.T) {
+	t.Parallel()
 	r := newSilentRig(t, 1, 20)
 	second := &home{id: "h0", device: "second", indoor: 21}
 	r.boot(second)
@@ -170,6 +177,7 @@ func TestHomeWithTwoDevicesIsOutstandingOnce(t *testing.T) {
 func onElm(order *shard.Order) { order.Feeders = []string{"elm"} }
 
 func TestCancelFollowsAHomeOutOfItsEventsScope(t *testing.T) {
+	t.Parallel()
 	r := newTown(t)
 	order := r.admit(1, 5, 180, 1000, onElm)
 	r.run(15)
@@ -185,6 +193,7 @@ func TestCancelFollowsAHomeOutOfItsEventsScope(t *testing.T) {
 
 func TestReconcilerComesToRest(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for limit := protocol.Watts(68_000); limit <= 84_000; limit += 4000 {
 		r := newRig(t, 1, 20)
 		r.setLimit(limit)
@@ -208,6 +217,7 @@ func TestReconcilerComesToRest(t *testing.T) {
 
 func TestWithdrawalsMakeNoNewPeakOnTheFeeder(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for name, withdraw := range map[string]func(*rig, shard.Order){
 		"in a freeze, before a later event": func(r *rig, order shard.Order) {
 			later := r.admit(2, 6*60, 60, 300)
@@ -230,6 +240,7 @@ func TestWithdrawalsMakeNoNewPeakOnTheFeeder(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newTown(t)
 			usual := r.peakQuarterHour(180)
 			order := r.admit(1, 8, 120, 1000)
@@ -244,6 +255,7 @@ func TestWithdrawalsMakeNoNewPeakOnTheFeeder(t *testing.T) {
 }
 
 func TestHomeThatMissedACancelIsNotOutstandingOnceItRecovers(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	order := r.admit(1, 8, 120, 1000)
 	r.each(func(h *home) { h.mute, h.deaf = true, true })
@@ -257,6 +269,7 @@ func TestHomeThatMissedACancelIsNotOutstandingOnceItRecovers(t *testing.T) {
 }
 
 func TestPlansEndWithinSixHoursOfAShortCutThatWasCancelledInAFreeze(t *testing.T) {
+	t.Parallel()
 	r := newTown(t)
 	order := r.admit(1, 5, 240, 1000)
 	r.run(15)
@@ -271,6 +284,7 @@ func TestPlansEndWithinSixHoursOfAShortCutThatWasCancelledInAFreeze(t *testing.T
 }
 
 func TestExtensionIntoAnOptOutBringsTheHomeOut(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	h := r.homes[4]
 	r.edit(h, func(row *grid.Home) { row.OptOuts = grid.Spans{{From: r.minute(8 * 60), Until: r.minute(12 * 60)}} })
@@ -286,6 +300,7 @@ func TestExtensionIntoAnOptOutBringsTheHomeOut(t *testing.T) {
 
 func TestTighterFloorReachesThePlanAtOnce(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	eachObstacle(t, func(t *testing.T, r *rig, _ shard.Order, obstruct func()) {
 		r.run(40)
 		obstruct()
@@ -298,6 +313,7 @@ func TestTighterFloorReachesThePlanAtOnce(t *testing.T) {
 }
 
 func TestNoHomeIsBoostedOverTwoHoursBeforeACut(t *testing.T) {
+	t.Parallel()
 	r := newTown(t)
 	r.admit(1, 5, 30, 1200)
 	r.run(40)
@@ -311,6 +327,7 @@ func TestNoHomeIsBoostedOverTwoHoursBeforeACut(t *testing.T) {
 }
 
 func TestCancelInPreheatingOnATinyFeederWaitsOnlyForTheTransformer(t *testing.T) {
+	t.Parallel()
 	r, order := newStreet(t, 150_000)
 	order.CeilingPct = 0
 	if r.heldHomes(r.minute(0), order.Start) == 0 {
@@ -323,6 +340,7 @@ func TestCancelInPreheatingOnATinyFeederWaitsOnlyForTheTransformer(t *testing.T)
 }
 
 func TestEventCancelledBeforeItsStartHasNoPartInTheHoldsOfAnother(t *testing.T) {
+	t.Parallel()
 	for _, ahead := range []protocol.Minute{74, 300} {
 		r := newRig(t, 1, 20)
 		orders := []shard.Order{r.admit(1, 14, 60, 600), r.admit(2, ahead, 60, 600), r.admit(3, ahead+150, 60, 300)}
@@ -344,6 +362,7 @@ func TestEventCancelledBeforeItsStartHasNoPartInTheHoldsOfAnother(t *testing.T) 
 }
 
 func TestCancelWithdrawsAPlanThatIsOneLongTurn(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	order := r.admit(1, 180, 60, 300)
 	h := r.homes[0]
@@ -365,6 +384,7 @@ func TestCancelWithdrawsAPlanThatIsOneLongTurn(t *testing.T) {
 }
 
 func TestHomesThatHaveOverriddenAreNotOutstandingAfterACancel(t *testing.T) {
+	t.Parallel()
 	r, order := newStreet(t, 66_000)
 	r.run(70)
 	for _, h := range r.homes[:6] {
@@ -379,6 +399,7 @@ func TestHomesThatHaveOverriddenAreNotOutstandingAfterACancel(t *testing.T) {
 }
 
 func TestHomesThatWaitInACancelledCutAreOutstandingThoughALaterOnePreheats(t *testing.T) {
+	t.Parallel()
 	r := newTown(t)
 	usual := func(order *shard.Order) { order.CeilingPct = 0 }
 	first := r.admit(1, 25, 30, 1000, usual)

@@ -19,6 +19,7 @@ func (r *rig) cutInAMinute() protocol.Watts {
 
 func TestACancelDoesNotFirstDeepenTheCut(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	frozenOrNot(t, func(t *testing.T, r *rig, obstruct func()) {
 		order := r.admit(1, 10, 150, 500, func(o *shard.Order) { o.CeilingPct = 100 })
 		r.run(64)

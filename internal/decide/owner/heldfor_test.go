@@ -35,6 +35,7 @@ func (r *rig) requireReasons(want string) {
 }
 
 func TestAHomesPageFollowsAnEventAndItsShortening(t *testing.T) {
+	t.Parallel()
 	r, order := newStreetWithNotice(t, 100_000, 100)
 	r.requireReasons("preheating 1, cut 1, recovery 1")
 	r.run(130)
@@ -47,6 +48,7 @@ func TestAHomesPageFollowsAnEventAndItsShortening(t *testing.T) {
 }
 
 func TestAHomesPageSaysThatItLeavesACancelledEventInItsTurn(t *testing.T) {
+	t.Parallel()
 	r, order := newStreetWithNotice(t, 72_000, 100)
 	r.run(60)
 	r.endCut(order)
@@ -56,6 +58,7 @@ func TestAHomesPageSaysThatItLeavesACancelledEventInItsTurn(t *testing.T) {
 
 func TestAHomesPageNamesItsProtectionAndItsPickup(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newPickingStreet(t, 120)
 	r.metered(12, streetOther)
 	for course := range r.reasons() {

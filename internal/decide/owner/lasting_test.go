@@ -14,6 +14,7 @@ import (
 
 func TestAPeakOfDaysAgoGivesNoRoom(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newTightStreet(t)
 	r.protect(r.standingOrder())
 	r.metered(120, streetOther)
@@ -28,6 +29,7 @@ func TestAPeakOfDaysAgoGivesNoRoom(t *testing.T) {
 
 func TestADeratingIsOverOnceProtectingTurnsFitUnderIt(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newStandingStreet(t)
 	r.setLimit(streetLimit - 100)
 	if r.metered(24*60, streetOther); r.state.Squeezed(r.state.Transformers[0], r.minute(0)) {
@@ -37,6 +39,7 @@ func TestADeratingIsOverOnceProtectingTurnsFitUnderIt(t *testing.T) {
 
 func TestOneSilentDeviceEndsNoProtectionAfterARestore(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newKnownStreet(t, streetLimit)
 	r.protect(r.standingOrder())
 	r.metered(int(shard.Notice), streetOther) // no plan applies sooner, and every heater is running
@@ -50,6 +53,7 @@ func TestOneSilentDeviceEndsNoProtectionAfterARestore(t *testing.T) {
 
 func TestManySilentDevicesLeaveNoProtectedHomeColdAfterARestore(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newKnownStreet(t, streetLimit)
 	r.protect(r.standingOrder())
 	r.metered(int(shard.Notice), streetOther) // no plan applies sooner, and every heater is running
@@ -65,6 +69,7 @@ func TestManySilentDevicesLeaveNoProtectedHomeColdAfterARestore(t *testing.T) {
 
 func TestProtectionTakesItsHomesBackSoonAfterACancel(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for late := range 3 {
 		r := newKnownStreet(t, 62_000)
 		r.protect(r.standingOrder())
@@ -79,6 +84,7 @@ func TestProtectionTakesItsHomesBackSoonAfterACancel(t *testing.T) {
 
 func TestSchedulesKeepToAFeedersLimit(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	var minutes [2]protocol.Minute
 	for i, limit := range []protocol.Watts{120_000, 64_000} {
 		r, order := limitedFeeder(t, limit)
@@ -94,6 +100,7 @@ func TestSchedulesKeepToAFeedersLimit(t *testing.T) {
 }
 
 func TestAMeterThatDriftsLowInAFreezeAdmitsNoMoreReleases(t *testing.T) {
+	t.Parallel()
 	var released [2]int
 	for drift := range released {
 		r := newMeteredStreet(t, 66_000, 120)
@@ -114,6 +121,7 @@ func TestAMeterThatDriftsLowInAFreezeAdmitsNoMoreReleases(t *testing.T) {
 }
 
 func TestADeviceThatStraysMakesNoChangeOutstanding(t *testing.T) {
+	t.Parallel()
 	r := newStandingStreet(t)
 	r.homes[0].misreport = func(report *protocol.Report) { report.Fault = protocol.FaultDisobeys }
 	r.metered(10, streetOther)
@@ -130,6 +138,7 @@ func TestADeviceThatStraysMakesNoChangeOutstanding(t *testing.T) {
 
 func TestAReleaseInAPickupStarvesNoNeighbour(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newKnownStreet(t, 50_000)
 	r.each(r.upgrade)
 	r.protect(r.standingOrder())
@@ -154,6 +163,7 @@ func TestAReleaseInAPickupStarvesNoNeighbour(t *testing.T) {
 
 func TestARestoreInAPickupLeavesItsFirstHour(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newKnownStreet(t, 62_000)
 	r.each(r.upgrade)
 	r.protect(r.standingOrder())

@@ -18,6 +18,7 @@ func (r *rig) lasts(id string) bool {
 }
 
 func TestADevicesAlarmLastsThroughAChangeOfOwnerUntilItIsMended(t *testing.T) {
+	t.Parallel()
 	for code, spoil := range map[string]func(*rig) *home{
 		"device_forgot": func(r *rig) *home {
 			r.call(1)
@@ -61,6 +62,7 @@ func TestADevicesAlarmLastsThroughAChangeOfOwnerUntilItIsMended(t *testing.T) {
 }
 
 func TestANewOwnerWatchesAQuarterHourBeforeItEndsAnOverload(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 8)
 	r.setLimit(200_000)
 	r.runMetered(30)

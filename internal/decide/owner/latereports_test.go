@@ -8,6 +8,7 @@ import (
 )
 
 func TestLateReportsAreNotTakenForALostMemory(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		minutesApart, stride int
 		undated              bool
@@ -36,6 +37,7 @@ func TestLateReportsAreNotTakenForALostMemory(t *testing.T) {
 }
 
 func TestABacklogOfOldReportsIsNotTakenForALostMemory(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*protocol.Report){
 		"with no clock":      func(r *protocol.Report) { r.At = 0 },
 		"that asks the time": func(r *protocol.Report) { r.AskTime = 1 },

@@ -13,6 +13,7 @@ import (
 
 func TestASilentHomeThatMovesAsItLeavesIsSettledOnItsTrueDraw(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	unenrol := func(r *rig, h *home) { r.change(&shard.Unenrol{Home: h.id}) }
 	for name, leave := range map[string]func(*twoShards, *home){
 		"to another shard": func(c *twoShards, h *home) {
@@ -52,6 +53,7 @@ func TestASilentHomeThatMovesAsItLeavesIsSettledOnItsTrueDraw(t *testing.T) {
 }
 
 func TestAHomeThatIsEnrolledAgainIsNotSettledForItsTimeOut(t *testing.T) {
+	t.Parallel()
 	for name, failsOver := range map[string]bool{"one owner": false, "two owners": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -76,6 +78,7 @@ func TestAHomeThatIsEnrolledAgainIsNotSettledForItsTimeOut(t *testing.T) {
 
 func TestASilentHomeCountsOnlyUntilItIsUnenrolled(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	type story struct{ silentFirst, enrolledAgain, failsOver bool }
 	baseline := func(s story, returns bool) float64 {
 		c := newTwoShards(t)
@@ -107,6 +110,7 @@ func TestASilentHomeCountsOnlyUntilItIsUnenrolled(t *testing.T) {
 
 func TestASilentHomeThatIsUnenrolledByMistakeLosesOnlyItsTimeOut(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	paid := func(outFrom, outFor protocol.Minute) float64 {
 		c := newTwoShards(t)
 		h := c.all[0]
@@ -133,6 +137,7 @@ func TestASilentHomeThatIsUnenrolledByMistakeLosesOnlyItsTimeOut(t *testing.T) {
 }
 
 func TestAnEnrolmentJustBeforeAnOutageKeepsItsDate(t *testing.T) {
+	t.Parallel()
 	paid := func(leaves bool) float64 {
 		c := newTwoShards(t)
 		h := c.all[0]

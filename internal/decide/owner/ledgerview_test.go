@@ -41,6 +41,7 @@ func (r *rig) runMetered(minutes int) (loads []protocol.Watts) {
 
 func TestANightsLedgerStaysAsItWasThroughADeratingAndNewOwners(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newRig(t, 1, 8)
 	r.setLimit(60_000)
 	r.runMetered(28)
@@ -93,6 +94,7 @@ func TestANightsLedgerStaysAsItWasThroughADeratingAndNewOwners(t *testing.T) {
 }
 
 func TestACorrectedReadingReplacesThoseFiledWithItsMinutes(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 8)
 	r.setLimit(60_000)
 	r.runMetered(28)
@@ -112,6 +114,7 @@ func TestACorrectedReadingReplacesThoseFiledWithItsMinutes(t *testing.T) {
 }
 
 func TestMinutesThatAnOwnerTookWithItAreNotShownAsUnbooked(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 8)
 	r.call(1)
 	r.run(34)
@@ -130,6 +133,7 @@ func TestMinutesThatAnOwnerTookWithItAreNotShownAsUnbooked(t *testing.T) {
 }
 
 func TestAHomesCourseIsThatOfThePlanThatItHolds(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	order := r.call(1)
 	r.run(20)
@@ -156,6 +160,7 @@ func TestAHomesCourseIsThatOfThePlanThatItHolds(t *testing.T) {
 	}
 }
 
+// It counts what the whole process allocates, so it runs alone.
 func TestALedgerYearsAheadIsEmptyAndCostsNothing(t *testing.T) {
 	r := newRig(t, 1, 8)
 	var before, after runtime.MemStats
@@ -168,6 +173,7 @@ func TestALedgerYearsAheadIsEmptyAndCostsNothing(t *testing.T) {
 }
 
 func TestAFailoverLosesFewReadingsAndListsThem(t *testing.T) {
+	t.Parallel()
 	for _, minutes := range []int{28, 34, 43, 57} {
 		r := newRig(t, 1, 8)
 		r.setLimit(60_000)
@@ -192,6 +198,7 @@ func TestAFailoverLosesFewReadingsAndListsThem(t *testing.T) {
 }
 
 func TestANewOwnerGivesAMeterTimeToReachIt(t *testing.T) {
+	t.Parallel()
 	stale := func(alarms []schema.Alarm) bool {
 		return slices.ContainsFunc(alarms, func(a schema.Alarm) bool { return a.ID == "meter_stale:t0" })
 	}
@@ -212,6 +219,7 @@ func TestANewOwnerGivesAMeterTimeToReachIt(t *testing.T) {
 }
 
 func TestPlansThatNoEventHereBookedStayInThePastLedger(t *testing.T) {
+	t.Parallel()
 	r := newRestoredStreet(t, 150_000, true)
 	span := schema.Span{From: r.minute(1).Start().Time(), Until: r.minute(121).Start().Time()}
 	var seen []schema.LedgerMinute

@@ -11,6 +11,7 @@ import (
 
 func TestNoHeaterIsSetAsideForFollowingAPlanThatARestoreLost(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, backupHasPlans := range []bool{false, true} {
 		r := newRig(t, 1, 20)
 		r.each(func(h *home) { h.keepsPlanToItself = true })

@@ -9,8 +9,10 @@ import (
 
 // The backup's plans give turns in minutes in which the lost ones hold their homes.
 func TestADeviceThatSendsBackALostPlanOwesWhatThatPlanWithheld(t *testing.T) {
+	t.Parallel()
 	for _, away := range []int{90, 150, 240} {
 		t.Run(fmt.Sprint("after ", away), func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, 1, 20)
 			r.run(120)
 			r.admit(1, 10, 45, 1000)

@@ -92,6 +92,7 @@ func (r *rig) payAfterALateRestore(made protocol.Minute) (gave, paid float64) {
 
 func TestPlansThatHaveEndedTellACancelledCutFromARealOne(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, limit := range []protocol.Watts{64_000, 100_000} {
 		for _, made := range []protocol.Minute{0, 120} {
 			r := newRig(t, 1, 20)
@@ -107,6 +108,7 @@ func TestPlansThatHaveEndedTellACancelledCutFromARealOne(t *testing.T) {
 
 func TestACutThatWasShortenedAfterTheBackupIsPaidForWhatWasMade(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, limit := range []protocol.Watts{64_000, 100_000} {
 		for _, made := range []protocol.Minute{30, 60} {
 			r := newRig(t, 1, 20)
@@ -120,6 +122,7 @@ func TestACutThatWasShortenedAfterTheBackupIsPaidForWhatWasMade(t *testing.T) {
 
 func TestACutThatNoPlanShowsIsHeldForAnOperator(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, made := range []protocol.Minute{0, 120} {
 		r := newPayRig(t, true)
 		if _, paid := r.payAfterALateRestore(made); paid > 0.01 || r.heldKWh() < 30 {
@@ -130,6 +133,7 @@ func TestACutThatNoPlanShowsIsHeldForAnOperator(t *testing.T) {
 
 func TestACancelledCutIsHeldAfterABackupOfLevel6IsRestored(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newPayRig(t, true)
 	r.state.Level, r.follower.Level = wire.Format6, wire.Format6
 	if _, paid := r.payAfterALateRestore(0); paid > 0.01 || r.heldKWh() < 30 {
@@ -139,6 +143,7 @@ func TestACancelledCutIsHeldAfterABackupOfLevel6IsRestored(t *testing.T) {
 
 func TestACutThatWasMovedAfterTheBackupIsNotPaidWhereItWas(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	withEitherDevice(t, func(t *testing.T, forgetful bool) {
 		r := newPayRig(t, forgetful)
 		r.run(60)
@@ -157,6 +162,7 @@ func TestACutThatWasMovedAfterTheBackupIsNotPaidWhereItWas(t *testing.T) {
 // The promise was made on the other half, so it says nothing of these.
 func TestHomesThatJoinedACutAfterTheBackupAreHeldForAboutWhatTheyGave(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, ask := range []protocol.Watts{600, 3000} {
 		for _, after := range []int{10, 90} {
 			r := newPayRig(t, true)
@@ -189,6 +195,7 @@ func TestHomesThatJoinedACutAfterTheBackupAreHeldForAboutWhatTheyGave(t *testing
 }
 
 func TestACutThatWasCancelledAfterTheBackupIsNotPaid(t *testing.T) {
+	t.Parallel()
 	withEitherDevice(t, func(t *testing.T, forgetful bool) {
 		r := newPayRig(t, forgetful)
 		r.run(60)
@@ -206,6 +213,7 @@ func TestACutThatWasCancelledAfterTheBackupIsNotPaid(t *testing.T) {
 
 func TestCancellingAgainAfterALateRestoreVoidsOnlyACutThatNoPlanShows(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	withEitherDevice(t, func(t *testing.T, forgetful bool) {
 		for _, made := range []bool{false, true} {
 			r := newPayRig(t, forgetful)
@@ -238,6 +246,7 @@ func TestCancellingAgainAfterALateRestoreVoidsOnlyACutThatNoPlanShows(t *testing
 
 func TestACutWhosePlansCameAfterTheBackupIsPaidOrHeld(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	withEitherDevice(t, func(t *testing.T, forgetful bool) {
 		for _, after := range []int{30, 600} {
 			r := newPayRig(t, forgetful)
@@ -261,6 +270,7 @@ func TestACutWhosePlansCameAfterTheBackupIsPaidOrHeld(t *testing.T) {
 
 func TestACutIsPaidIfTheRestoredClusterIsSlowToAskForPlans(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	withEitherDevice(t, func(t *testing.T, forgetful bool) {
 		for _, doubt := range []int{10, 90} {
 			r := newPayRig(t, forgetful)
@@ -286,6 +296,7 @@ func TestACutIsPaidIfTheRestoredClusterIsSlowToAskForPlans(t *testing.T) {
 
 func TestATargetThatMovedAfterTheBackupIsPaidAsMadeOrHeld(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, c := range []struct {
 		ask      protocol.Watts
 		targetKW float64 // zero leaves it alone

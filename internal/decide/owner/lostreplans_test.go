@@ -38,6 +38,7 @@ func suspendAfterReplans(t *testing.T, silent int, prepare func(*rig)) *rig {
 
 func TestHomesThatWereReplannedAfterTheBackupAreFreedOfASuspendedCut(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for silent := range 5 {
 		for cool := range 3 {
 			r := suspendAfterReplans(t, silent, func(r *rig) {
@@ -55,6 +56,7 @@ func TestHomesThatWereReplannedAfterTheBackupAreFreedOfASuspendedCut(t *testing.
 }
 
 func TestOnlyACoolHomeOwesHeatForPlansThatWereLostBeforeItsLast(t *testing.T) {
+	t.Parallel()
 	r := suspendAfterReplans(t, 0, func(r *rig) {
 		for _, h := range r.homes[:10] {
 			h.indoor = 19.5

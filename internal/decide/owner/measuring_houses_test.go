@@ -13,6 +13,7 @@ import (
 )
 
 func TestHouseMetersThatWereAcceptedOutlastTheOwner(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 4)
 	feed := func(home string) owner.Request {
 		return owner.Request{Houses: []grid.Street{{Transformer: "t0", Meters: []grid.HouseReadings{
@@ -67,6 +68,7 @@ func (r *rig) checked() (text string) {
 
 func TestAChangeOfFeedersLeavesAPastEventsCheck(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, renamed := range []bool{false, true} {
 		r := billedEvent(t)
 		before, row := r.checked(), r.state.Transformers[0].Transformer
@@ -85,6 +87,7 @@ func TestAChangeOfFeedersLeavesAPastEventsCheck(t *testing.T) {
 }
 
 func TestAMovedHomesMeterCountsOnce(t *testing.T) {
+	t.Parallel()
 	r := billedEvent(t)
 	before := r.checked()
 	r.edit(r.homes[0], func(h *grid.Home) { h.Transformer = "t2" })

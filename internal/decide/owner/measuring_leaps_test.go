@@ -36,6 +36,7 @@ func (r *rig) expectPay(event protocol.EventID, want float64, when string) {
 }
 
 func TestASlowTimeThatRunsThroughACutAgainErasesNoPay(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 10)
 	r.run(60)
 	r.admit(1, 10, 60, 1000)
@@ -54,6 +55,7 @@ func TestASlowTimeThatRunsThroughACutAgainErasesNoPay(t *testing.T) {
 }
 
 func TestCutsOnAWrongTimeAndOnTheRightOneAreBothPaid(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 10)
 	r.run(60)
 	r.restartWrongBy(6 * protocol.Hour)
@@ -74,6 +76,7 @@ func TestCutsOnAWrongTimeAndOnTheRightOneAreBothPaid(t *testing.T) {
 }
 
 func TestALeapOverTheRestOfACutAddsNoPay(t *testing.T) {
+	t.Parallel()
 	paid := func(ahead protocol.Millis) float64 {
 		r := newRig(t, 1, 10)
 		r.run(60)
@@ -94,6 +97,7 @@ func TestALeapOverTheRestOfACutAddsNoPay(t *testing.T) {
 }
 
 func TestASlowTimeThatBeginsInACutLosesLittleOfASilentFleetsPay(t *testing.T) {
+	t.Parallel()
 	paid := func(behind protocol.Millis) float64 {
 		r := newRig(t, 1, 10)
 		r.run(60)
@@ -129,6 +133,7 @@ func (r *rig) heldForTime(event protocol.EventID) (paid, held float64) {
 // The cut is of minutes 10 to 70. Homes that are deaf keep the right time, and the others take the wrong one when they next ask.
 func TestACutOnAWrongTimeIsMeasuredRightlyOrHeld(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, deaf := range []bool{true, false} {
 		for _, at := range []int{5, 40, 90} {
 			for _, by := range []protocol.Millis{-180, -90, -30, 90} {
@@ -193,6 +198,7 @@ func checkCutOnWrongTime(t *testing.T, deaf bool, at int, by protocol.Millis, la
 
 func TestACutThatAWrongTimeSkippedIsStillHeldInTheRecord(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newRig(t, 1, 10)
 	r.run(60)
 	r.admit(1, 10, 60, 600)
@@ -219,6 +225,7 @@ func TestACutThatAWrongTimeSkippedIsStillHeldInTheRecord(t *testing.T) {
 }
 
 func TestAShedOnAWrongTimeHoldsOnlyWhatAnEventLeavesOfItsHomes(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 10)
 	r.run(60)
 	r.admit(1, 10, 60, 600)

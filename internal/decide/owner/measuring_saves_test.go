@@ -25,6 +25,7 @@ func (r *rig) modelRows() (n int) {
 }
 
 func TestANewOwnerHasModelsOfTheLastQuarterHourOrWithNoLoanOfTheLastHour(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 3)
 	for range 20 * 60 / 7 {
 		r.run(7)
@@ -45,6 +46,7 @@ func TestANewOwnerHasModelsOfTheLastQuarterHourOrWithNoLoanOfTheLastHour(t *test
 }
 
 func TestModelsThatOutlastEveryServerAreOfTheLastQuarterHourInACut(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 3)
 	r.call(1)
 	for cut := r.state.Event(1).Cut(); r.now.Minute() < cut.Until; r.run(1) {
@@ -55,6 +57,7 @@ func TestModelsThatOutlastEveryServerAreOfTheLastQuarterHourInACut(t *testing.T)
 }
 
 func TestALoanFromBeforeTheLastSaveIsIgnored(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 3)
 	r.run(20)
 	old := r.loans[0]
@@ -67,6 +70,7 @@ func TestALoanFromBeforeTheLastSaveIsIgnored(t *testing.T) {
 }
 
 func TestSavesInFlightTogetherOrLostLeaveModelsThatCanBeRead(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 3)
 	r.call(1)
 	r.run(30)
@@ -83,6 +87,7 @@ func TestSavesInFlightTogetherOrLostLeaveModelsThatCanBeRead(t *testing.T) {
 }
 
 func TestModelsThatFormat4LoggedWholeAreMovedToRows(t *testing.T) {
+	t.Parallel()
 	r := newSilentRig(t, 1, 3)
 	r.run(40)
 	whole, err := r.state.Sections[0].Kept.Read(r.record.scan, 0)

@@ -25,6 +25,7 @@ func (c *twoShards) rowOf(h *home) schema.Settlement {
 
 func TestAHomeThatKeptItsPlanUnheardIsPaid(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	c := newTwoShards(t)
 	next := c.rig.order(2)
 	c.runUntil(c.order.End + 600)
@@ -53,6 +54,7 @@ func (c *twoShards) replace(h *home) *home {
 }
 
 func TestAReplacedDeviceIsNotPaidBesideItsSuccessor(t *testing.T) {
+	t.Parallel()
 	c := newTwoShards(t)
 	c.runUntil(c.minute(2))
 	successor := c.replace(c.all[0])
@@ -63,6 +65,7 @@ func TestAReplacedDeviceIsNotPaidBesideItsSuccessor(t *testing.T) {
 }
 
 func TestAHomeThatMovesInAFreezeIsPaid(t *testing.T) {
+	t.Parallel()
 	c := &twoShards{rig: newRig(t, 1, 6), other: newRig(t, 0, 0), drawn: map[*home]float64{}, version: 100}
 	c.all, c.order = c.homes, c.call(1)
 	c.change(&shard.Freeze{Frozen: true})
@@ -74,6 +77,7 @@ func TestAHomeThatMovesInAFreezeIsPaid(t *testing.T) {
 }
 
 func TestServersThatAreLostJustAfterACallLoseNoEnergy(t *testing.T) {
+	t.Parallel()
 	c := newTwoShards(t)
 	c.now = c.now.Add(tick)
 	c.settle()
@@ -89,6 +93,7 @@ func TestServersThatAreLostJustAfterACallLoseNoEnergy(t *testing.T) {
 // The house's temperature when it fell silent decides for how long it heats after the override, and the models forget that.
 func TestAFailoverChangesNoRowOfAHomeThatOverrodeUnheard(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	rowsWith := func(meanwhile func(*twoShards)) []schema.Settlement {
 		c := newTwoShards(t)
 		c.runUntil(c.order.Start - 3)
@@ -133,6 +138,7 @@ func TestAFailoverChangesNoRowOfAHomeThatOverrodeUnheard(t *testing.T) {
 }
 
 func TestAnUnenrolledHomeCountsUntilThen(t *testing.T) {
+	t.Parallel()
 	c := newTwoShards(t)
 	c.runUntil(c.order.Start + 15)
 	h := c.all[0]
@@ -146,6 +152,7 @@ func TestAnUnenrolledHomeCountsUntilThen(t *testing.T) {
 }
 
 func TestAHomeThatOverrodeOfflineIsSettledOnItsTrueDrawUntilItWasUnenrolled(t *testing.T) {
+	t.Parallel()
 	drawn := func(returnsAt protocol.Minute) float64 {
 		c := newTwoShards(t)
 		h := c.all[0]
@@ -168,6 +175,7 @@ func TestAHomeThatOverrodeOfflineIsSettledOnItsTrueDrawUntilItWasUnenrolled(t *t
 }
 
 func TestAChangeOfOwnerJustAfterAnOutageLeavesTheCutPaid(t *testing.T) {
+	t.Parallel()
 	paid := func(failsOver bool) (kWh float64) {
 		r := newRig(t, 1, 8)
 		order := r.call(1)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestACallIsAdmittedJustAfterAFailoverInAShardsFirstMinute(t *testing.T) {
+	t.Parallel()
 	r := newSilentRig(t, 1, 20)
 	order := r.order(1)
 	if offer := r.ask(owner.Request{Preview: &order}).Offer; offer.Firm != 0 {
@@ -27,6 +28,7 @@ func TestACallIsAdmittedJustAfterAFailoverInAShardsFirstMinute(t *testing.T) {
 }
 
 func TestNewOwnerDoesNotCountOnDevicesThatWereLongSilent(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	gone := r.homes[:5]
 	for _, h := range gone {

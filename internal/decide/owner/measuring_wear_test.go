@@ -11,6 +11,7 @@ import (
 )
 
 func TestEachQuarterHourCountsOnceInTheSeasonsWearThroughNewOwnersAndADerating(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 4)
 	r.run(13) // to a quarter of an hour
 	r.setLimit(100_000)
@@ -39,6 +40,7 @@ func TestEachQuarterHourCountsOnceInTheSeasonsWearThroughNewOwnersAndADerating(t
 }
 
 func TestAHistoryCountsOnceInTheSeasonsWearWhateverItsParts(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 4)
 	r.run(1)
 	r.setLimit(28_000)
@@ -73,6 +75,7 @@ func TestAHistoryCountsOnceInTheSeasonsWearWhateverItsParts(t *testing.T) {
 }
 
 func TestHouseMetersCountOnceInTheSeasonsWear(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 4)
 	r.run(1)
 	r.setLimit(28_000)
@@ -95,6 +98,7 @@ func TestHouseMetersCountOnceInTheSeasonsWear(t *testing.T) {
 }
 
 func TestWearIsCountedAfterATimeThatWasAhead(t *testing.T) {
+	t.Parallel()
 	for _, ahead := range []protocol.Millis{5, 12, 19, 40} {
 		r := newRig(t, 1, 4)
 		r.run(13)
@@ -118,6 +122,7 @@ func TestWearIsCountedAfterATimeThatWasAhead(t *testing.T) {
 }
 
 func TestReadingsThatComeHoursLateCountInTheSeasonsWear(t *testing.T) {
+	t.Parallel()
 	for _, corrects := range []bool{false, true} {
 		r := newRig(t, 1, 4)
 		r.run(13)

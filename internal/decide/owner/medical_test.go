@@ -39,6 +39,7 @@ func (r *rig) requireUncapped(homes ...*home) {
 
 func TestMedicalHomeGetsNoCapAndNoFallback(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	eachObstacle(t, func(_ *testing.T, r *rig, _ shard.Order, obstruct func()) {
 		r.run(70)
 		obstruct()
@@ -54,6 +55,7 @@ func TestMedicalHomeGetsNoCapAndNoFallback(t *testing.T) {
 }
 
 func TestMedicalHomesAreLiftedOneAMinuteWhereThereIsNoRoom(t *testing.T) {
+	t.Parallel()
 	r, _ := newStreet(t, 66_000)
 	r.run(140)
 	r.freeze()
@@ -79,6 +81,7 @@ func TestMedicalHomesAreLiftedOneAMinuteWhereThereIsNoRoom(t *testing.T) {
 }
 
 func TestWithdrawalsReachHomesOnSlowLinks(t *testing.T) {
+	t.Parallel()
 	r, order := newStreet(t, 100_000)
 	r.run(45)
 	r.freeze()
@@ -96,6 +99,7 @@ func TestWithdrawalsReachHomesOnSlowLinks(t *testing.T) {
 }
 
 func TestUndoneDeratingGivesItsRoomBackInAFreeze(t *testing.T) {
+	t.Parallel()
 	r, order := newStreet(t, 100_000)
 	r.run(50)
 	r.freeze()
@@ -128,6 +132,7 @@ func newStreetOnStrips(t *testing.T, limit protocol.Watts) (*rig, shard.Order) {
 }
 
 func TestWithdrawalGivesNoTurnTooSmallForTheStrips(t *testing.T) {
+	t.Parallel()
 	r, order := newStreetOnStrips(t, 200_000)
 	r.endCut(order)
 	r.run(5)
@@ -145,6 +150,7 @@ func (r *rig) releaseAll() {
 }
 
 func TestReleasesAreCheckedAgainstWhatHomesReallyDraw(t *testing.T) {
+	t.Parallel()
 	const limit = 125_000
 	r, _ := newStreetOnStrips(t, limit)
 	r.releaseAll()
@@ -154,6 +160,7 @@ func TestReleasesAreCheckedAgainstWhatHomesReallyDraw(t *testing.T) {
 }
 
 func TestReleasesCountOnNoExcludedNeighbourToYield(t *testing.T) {
+	t.Parallel()
 	r, order := newStreet(t, 72_000)
 	r.run(80)
 	r.freeze()
@@ -168,6 +175,7 @@ func TestReleasesCountOnNoExcludedNeighbourToYield(t *testing.T) {
 }
 
 func TestEarlierReleasesOfHomesThatWereNeverHeldTakeNoRoom(t *testing.T) {
+	t.Parallel()
 	r, _ := newStreetWithNotice(t, 72_000, 12)
 	r.release(r.homes[:14]...)
 	r.run(100)
@@ -178,6 +186,7 @@ func TestEarlierReleasesOfHomesThatWereNeverHeldTakeNoRoom(t *testing.T) {
 }
 
 func TestReleasedHomeStaysOutWithANewThermostat(t *testing.T) {
+	t.Parallel()
 	r, _ := newStreet(t, 100_000)
 	r.run(35)
 	r.release(r.homes[0])
@@ -191,6 +200,7 @@ func TestReleasedHomeStaysOutWithANewThermostat(t *testing.T) {
 }
 
 func TestNewOwnerCountsOnNoSilentNeighbourToYield(t *testing.T) {
+	t.Parallel()
 	released := func(silent bool) int {
 		r, _ := newStreet(t, 66_000)
 		r.run(139)
@@ -209,6 +219,7 @@ func TestNewOwnerCountsOnNoSilentNeighbourToYield(t *testing.T) {
 }
 
 func TestOtherLoadThatRisesInAFreezeReachesTheLedger(t *testing.T) {
+	t.Parallel()
 	r, _ := newStreet(t, 100_000)
 	r.run(40)
 	r.freeze()

@@ -29,6 +29,7 @@ var (
 // Events of any scope overlap, nest and touch, and are changed in every way, beside a programme's limits and across restores.
 func TestMixedEventsEachHaveTheirOwnHomes(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	twin := newEvenMix(t, 0)
 	twin.pass(mixMinutes)
 	for seed := *mixedFirst; seed < *mixedFirst+*mixedSeeds; seed++ {
@@ -68,26 +69,36 @@ func keepsPromisesInStep(t *testing.T, seeds ...int) {
 
 // In these seeds the homes that a small ask has to itself are catching up from a deep cut, and those that it shares make up for them.
 func TestASmallAskBesideADeepOneIsReportedWithWhatItGets(t *testing.T) {
+	t.Parallel()
 	keepsPromisesInStep(t, 342, 449)
 }
 
-func TestAShedInsideAWiderEventIsReportedWithItsPromise(t *testing.T) { keepsPromisesInStep(t, 575) }
+func TestAShedInsideAWiderEventIsReportedWithItsPromise(t *testing.T) {
+	t.Parallel()
+	keepsPromisesInStep(t, 575)
+}
 
-func TestStreetsThatWereShedGiveALaterEventItsPromise(t *testing.T) { keepsPromisesInStep(t, 7700135) }
+func TestStreetsThatWereShedGiveALaterEventItsPromise(t *testing.T) {
+	t.Parallel()
+	keepsPromisesInStep(t, 7700135)
+}
 
 // In these seeds an event has no promise on one feeder, where homes warm or catch up beside another event's cut.
 func TestAnEventIsNotLeftShortByAFeederThatPromisedItNothing(t *testing.T) {
+	t.Parallel()
 	keepsPromisesInStep(t, 830, 844, 990)
 }
 
 // In these seeds a small ask was once reported short, with no shortfall shown.
 func TestASmallAskAfterOtherCutsKeepsItsPromise(t *testing.T) {
+	t.Parallel()
 	keepsPromisesInStep(t, 1153, 7700024, 7700125)
 }
 
 // In these seeds a deep cut on one street has no other homes, and a wide one has.
 func TestANarrowEventInsideAWideOneIsReportedWithItsPromise(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	playInStep(t, 779, t.Errorf)
 	for _, seed := range []int{9300466, 9301201, 9301258} {
 		playEvenly(t, seed, t.Errorf)
@@ -97,6 +108,7 @@ func TestANarrowEventInsideAWideOneIsReportedWithItsPromise(t *testing.T) {
 // In these seeds a small ask follows a cut that was given up or lost, whose homes are still in step.
 func TestASmallAskMakesUpForHomesThatAnEarlierCutStirred(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, seed := range []int{9200174, 9201498} {
 		playEvenly(t, seed, t.Errorf)
 	}
@@ -113,12 +125,14 @@ func playEvenly(t *testing.T, seed int, fail func(string, ...any)) {
 // In these seeds houses that an event does not hold swing together by more than it promised.
 func TestASmallAskThatChanceOutweighsShowsItsShortfall(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	missed := missesShown(t, func(seed int, fail func(string, ...any)) { playInStep(t, seed, fail) }, 602, 868, 1148, 1304, 7700147)
 	knownbug.Expect(t, "small_ask_beside_kept_out_homes_reported_short", missed > 0, "%d promises are missed", missed)
 }
 
 func TestAnEventBesideHomesThatItCannotHoldStillFallsShort(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	missed := missesShown(t, func(seed int, fail func(string, ...any)) { playEvenly(t, seed, fail) }, 9300024, 9301024, 9301584)
 	knownbug.Expect(t, "event_beside_homes_it_cannot_hold_falls_short", missed > 0, "%d promises are missed", missed)
 }
@@ -138,6 +152,7 @@ func missesShown(t *testing.T, play func(seed int, fail func(string, ...any)), s
 
 func TestAnAmendmentStillGetsLessThanACancelAndACall(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	var less bool
 	for _, seed := range []int{9200010, 9300072} {
 		x := newEvenMix(t, seed)
@@ -365,6 +380,7 @@ func (x *mix) limit() {
 // In these seeds an amendment needs fewer homes than the event that it replaces.
 func TestAHomeThatAnAmendmentLetsGoGetsNoRow(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, seed := range []int{701, 1073, 1101, 1204} {
 		x := newMix(t, seed)
 		x.play()

@@ -20,6 +20,7 @@ import (
 // Every kind of order and fault meets every other. What homes are sent and store is judged by the orders alone, with nothing of the permit.
 func TestMixedOrdersHoldHomesOnlyWithinTheirPermits(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for seed := *mixedFirst; seed < *mixedFirst+*mixedSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -31,6 +32,7 @@ func TestMixedOrdersHoldHomesOnlyWithinTheirPermits(t *testing.T) {
 // In this seed a recovering home leaves its permit 20 minutes after a cancel, with no command to say so.
 func TestAHomeThatLeavesItsPermitByTimeAloneIsNoticed(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	watchHolds(t, 720245)
 }
 

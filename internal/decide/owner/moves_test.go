@@ -118,6 +118,7 @@ func (c *twoShards) wantOneRowAHome(when string, baselines map[string]float64) {
 
 func TestMovedHomeKeepsOneRowAndItsOverride(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	still, baselines := newTwoShards(t), map[string]float64{}
 	still.runUntil(still.order.End + 1)
 	_, rows := still.figures()

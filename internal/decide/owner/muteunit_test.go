@@ -12,6 +12,7 @@ import (
 
 func TestAMeterThatOnlyOneUnitReportsIsPaidOnceForAnEarlyCut(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for n := range 8 {
 		minutes, plate := []int{2, 15, 45, 120}[n%4], []protocol.Watts{2 * pump, pump}[n/4] // its outdoor unit's nameplate, or its own
 		r := newSilentRig(t, 1, 20, func(fleet *grid.Fleet) {

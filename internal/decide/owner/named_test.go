@@ -20,6 +20,7 @@ func (r *rig) inEvent() map[string]int {
 }
 
 func TestAnEventOnNamedTransformersHoldsAndCountsOnlyTheirHomes(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 6, 20)
 	order := r.order(1)
 	order.Transformers, order.AskPerHome = []string{"t1", "t2"}, 600
@@ -41,6 +42,7 @@ func TestAnEventOnNamedTransformersHoldsAndCountsOnlyTheirHomes(t *testing.T) {
 }
 
 func TestASmallAskTakesHomesFromTheMostLoadedTransformerFirst(t *testing.T) {
+	t.Parallel()
 	for _, tight := range []int{0, 4, 10} {
 		r := newSilentRig(t, 12, 20, func(fleet *grid.Fleet) { fleet.Transformers[tight].Limit = 66_000 })
 		r.run(2)
@@ -60,6 +62,7 @@ func TestASmallAskTakesHomesFromTheMostLoadedTransformerFirst(t *testing.T) {
 }
 
 func TestASmallAskLeavesMostProtectedHomesToTheirTurns(t *testing.T) {
+	t.Parallel()
 	r := newTightStreet(t)
 	r.setLimit(62_000)
 	r.protect(r.standingOrder())

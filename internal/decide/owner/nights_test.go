@@ -25,6 +25,7 @@ var (
 // Each seed mixes orders, limits, events, outages, lost links and restores with changes of every kind. nightchecks_test.go has what must hold.
 func TestProtectedNights(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for seed := *firstNight; seed < *firstNight+*nights; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -35,6 +36,7 @@ func TestProtectedNights(t *testing.T) {
 
 func TestNightsThatOnceFailed(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for fault, seeds := range map[string][]uint64{
 		"an ending was fitted without its pickups":        {100344, 100749, 101803, 201754},
 		"a take-over was checked without the passed peak": {200507},

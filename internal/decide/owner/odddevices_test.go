@@ -130,6 +130,7 @@ func withBatteries(gridFlow bool) func(*rig) {
 
 func TestDevicesThatObeyAndMisreportFareAsSoundOnesDo(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for name, c := range map[string]struct {
 		flawed, sound  func(*rig)
 		named          string
@@ -176,6 +177,7 @@ func TestDevicesThatObeyAndMisreportFareAsSoundOnesDo(t *testing.T) {
 
 func TestAHeaterThatSeemsToKeepEachHoldLateIsPaidAndWarmed(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	got, want := oddEvening(t, 6*60, false, inHalfDegrees(lateFigures)), oddEvening(t, 6*60, false, nil)
 	if math.Abs(got.paidOdd/want.paidOdd-1) > 0.1 || got.coldest < 19.6 {
 		t.Errorf("%+v, and with no flaw %+v", got, want)
@@ -184,6 +186,7 @@ func TestAHeaterThatSeemsToKeepEachHoldLateIsPaidAndWarmed(t *testing.T) {
 
 func TestSoundDevicesThatLookOddKeepTheirOwnFigures(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	standby := always(func(r *protocol.Report) { r.Power = max(r.Power, 120) })
 	if got := oddEvening(t, 16*60, false, standby); got.named["averaged_power"] > 0 {
 		t.Errorf("with a standby draw that the total leaves out: %+v", got)
@@ -200,6 +203,7 @@ func TestSoundDevicesThatLookOddKeepTheirOwnFigures(t *testing.T) {
 
 func TestHomesWhoseSensorsReadLowStillGiveLittle(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	got, want := oddEvening(t, 1000, false, always(func(r *protocol.Report) { r.Indoor -= 200 })), oddEvening(t, 1000, false, nil)
 	if got.named["offset_sensor"] != oddDevices || got.coldest < want.coldest-0.2 {
 		t.Errorf("they are not named, or a home is cold: %+v", got)
@@ -210,6 +214,7 @@ func TestHomesWhoseSensorsReadLowStillGiveLittle(t *testing.T) {
 // In an automatic mode, some thermostats report the middle of their heating and cooling setpoints.
 func TestThermostatsThatReportAHighSetpointCostTheirNeighboursLittle(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	admitted := func(minutes int, above protocol.CentiC) float64 {
 		r := newSilentRig(t, 2, 20)
 		r.setLimit(68_000)
@@ -263,6 +268,7 @@ func sharedMeterBaselines(t *testing.T, limit, plate protocol.Watts, minutesBefo
 
 func TestASharedMeterIsPaidOnceForACutThatComesAtOnce(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for n := range 8 {
 		minutes, plate := []int{2, 15, 45, 120}[n%4], []protocol.Watts{2 * pump, pump}[n/4] // its outdoor unit's nameplate, or its own
 		shares := sharedMeterBaselines(t, 72_000, plate, minutes)
@@ -274,6 +280,7 @@ func TestASharedMeterIsPaidOnceForACutThatComesAtOnce(t *testing.T) {
 
 func TestASharedMetersBaselineHoldsUntilItsRowsAreFinal(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	var finals []float64
 	for limit := protocol.Watts(68_000); limit <= 76_000; limit += 2000 {
 		finals = append(finals, sharedMeterBaselines(t, limit, 2*pump, 120)[3])

@@ -13,6 +13,7 @@ import (
 
 func TestCancelInPreheatingStillHoldsHomesOnRoomyTransformers(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newRoomyFeeder(t, false)
 	order := r.cancelInPreheating()
 	r.run(int(order.Start + 30 - r.minute(0)))
@@ -22,6 +23,7 @@ func TestCancelInPreheatingStillHoldsHomesOnRoomyTransformers(t *testing.T) {
 
 func TestHomesStillRunInStepHoursAfterACancelInPreheating(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	usual, r := noEventPeak(t), newRoomyFeeder(t, false)
 	r.cancelInPreheating()
 	r.run(120)
@@ -31,6 +33,7 @@ func TestHomesStillRunInStepHoursAfterACancelInPreheating(t *testing.T) {
 
 func TestTwelveOverridesInAFreezeStillOverloadATightStreet(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	var worst protocol.Watts
 	for _, limit := range []protocol.Watts{60_000, 62_000} {
 		worst = max(worst, afterOverridesInAFreeze(t, limit, 140, 12).peak-limit)
@@ -43,6 +46,7 @@ func TestTwelveOverridesInAFreezeStillOverloadATightStreet(t *testing.T) {
 
 func TestInvertersOnALevelLoadAreStillCoolAndHeldNineHoursAfterACut(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newSilentRig(t, 1, 20)
 	r.each(func(h *home) { h.modulates, h.indoor = true, 21 })
 	r.setLimit(73_500)

@@ -13,6 +13,7 @@ import (
 // These tests are expected to fail, as those of openfaults_test.go are. Each is of a tight street.
 
 func TestFirstPlansAloneStillTakeTightStreetsPastTheirPeak(t *testing.T) {
+	t.Parallel()
 	const day = 22 * 60
 	usual, passed := newRig(t, 1, 20).peakQuarterHour(day), 0
 	for limit := protocol.Watts(62_000); limit <= 68_000; limit += 2000 {
@@ -29,6 +30,7 @@ func TestFirstPlansAloneStillTakeTightStreetsPastTheirPeak(t *testing.T) {
 }
 
 func TestHeatersThatReportNonsenseStillLetATightStreetPassItsLimit(t *testing.T) {
+	t.Parallel()
 	const otherLoad = 16_000
 	var worst protocol.Watts
 	for limit := protocol.Watts(49_000); limit <= 53_000; limit += 2000 {
@@ -67,6 +69,7 @@ func TestHeatersThatReportNonsenseStillLetATightStreetPassItsLimit(t *testing.T)
 }
 
 func TestARestoreInPreheatingStillHoldsHomesThroughTheSuspendedCut(t *testing.T) {
+	t.Parallel()
 	const silent, minutes = 3, 90
 	r, order, backup := newPreheatedStreet(t, 70_000, 31)
 	cutOff(r.homes[:silent], true)

@@ -20,6 +20,7 @@ func (r *rig) stuck(transformer string) bool {
 }
 
 func TestHomesThatTakeTurnsAfterACancelRaiseTheAlarmInFiveMinutes(t *testing.T) {
+	t.Parallel()
 	r, order, _ := newPreheatedStreet(t, 70_000, 30)
 	cutOff(r.homes[:2], true)
 	r.endCut(order)
@@ -41,6 +42,7 @@ func TestHomesThatTakeTurnsAfterACancelRaiseTheAlarmInFiveMinutes(t *testing.T) 
 }
 
 func TestADeviceThatTakesNoPlanIsNotLostAmongHomesThatTakeTurns(t *testing.T) {
+	t.Parallel()
 	r, order, _ := newPreheatedStreet(t, 78_000, 30)
 	r.homes[19].deaf = true
 	r.endCut(order)
@@ -50,6 +52,7 @@ func TestADeviceThatTakesNoPlanIsNotLostAmongHomesThatTakeTurns(t *testing.T) {
 }
 
 func TestHomesThatOverstayAnEndedOrderRaiseTheAlarm(t *testing.T) {
+	t.Parallel()
 	r := newCarStreet(t)
 	r.protect()
 	r.metered(135, carStreetOther)
@@ -61,6 +64,7 @@ func TestHomesThatOverstayAnEndedOrderRaiseTheAlarm(t *testing.T) {
 // An override lasts as long as the plan that the device then had. One that crossed it can have the same cut, and a longer recovery.
 func TestACancelTakesBackTheRecoveryThatOutlastsAnOverride(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, limit := range []protocol.Watts{68_000, 100_000} {
 		r := newSilentRig(t, 1, 20)
 		r.setLimit(limit)

@@ -8,8 +8,10 @@ import (
 )
 
 func TestAChangeToTheNextPeakReachesHomesThatOverrodeThisOne(t *testing.T) {
+	t.Parallel()
 	for name, left := range map[string]protocol.Minute{"cancelled": 0, "shortened": 20} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, 1, 20)
 			r.each(r.upgrade)
 			r.run(5)

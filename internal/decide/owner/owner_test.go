@@ -21,6 +21,7 @@ func (r *rig) alarmed(code, transformer string) bool {
 }
 
 func TestPlanIsRepeatedWithBackOff(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.each(func(h *home) { h.deaf, h.mute = true, true })
 	r.call(1)
@@ -33,6 +34,7 @@ func TestPlanIsRepeatedWithBackOff(t *testing.T) {
 }
 
 func TestReconnectingDeviceGetsItsPlanAtOnce(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.each(func(h *home) { h.deaf = true })
 	r.call(1)
@@ -46,6 +48,7 @@ func TestReconnectingDeviceGetsItsPlanAtOnce(t *testing.T) {
 }
 
 func TestLatePlanIsDeclinedAndReplaced(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.each(func(h *home) { h.deaf = true })
 	r.call(1)
@@ -58,6 +61,7 @@ func TestLatePlanIsDeclinedAndReplaced(t *testing.T) {
 }
 
 func TestShardThatMissedTheDeadlineStillJoins(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	r.change(&shard.Verdict{Stage: shard.Admitted, Order: r.order(1)})
 	if r.armed() == 0 {
@@ -66,6 +70,7 @@ func TestShardThatMissedTheDeadlineStillJoins(t *testing.T) {
 }
 
 func TestSecondReservationWaitsForTheFirstDecision(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	first, second := r.order(1), r.order(2)
 	r.reserve(first)
@@ -80,6 +85,7 @@ func TestSecondReservationWaitsForTheFirstDecision(t *testing.T) {
 }
 
 func TestEventCanBeReservedAgainForMore(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	low, high := r.order(1), r.order(1)
 	low.AskPerHome, high.AskPerHome = 200, 400
@@ -98,6 +104,7 @@ func TestEventCanBeReservedAgainForMore(t *testing.T) {
 }
 
 func TestDroppedBookingIsPlannedAgain(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	order := r.order(1)
 	r.stalled = true
@@ -112,6 +119,7 @@ func TestDroppedBookingIsPlannedAgain(t *testing.T) {
 }
 
 func TestPreviewBooksNothing(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	order, before := r.order(1), wire.Append(nil, r.state)
 	reply := r.ask(owner.Request{Preview: &order})
@@ -126,6 +134,7 @@ func TestPreviewBooksNothing(t *testing.T) {
 }
 
 func TestSuspectClockGrantsNothingAndTellsNoTime(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.call(1)
 	r.run(1)
@@ -150,6 +159,7 @@ func TestSuspectClockGrantsNothingAndTellsNoTime(t *testing.T) {
 }
 
 func TestSuspectClockStillMeasuresUnlessDevicesContradictIt(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.call(1)
 	r.run(15)
@@ -168,6 +178,7 @@ func TestSuspectClockStillMeasuresUnlessDevicesContradictIt(t *testing.T) {
 }
 
 func TestFreezeStopsNewPlansButNotAChangeOrARelease(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	order := r.call(1)
 	r.run(15)
@@ -197,6 +208,7 @@ func TestFreezeStopsNewPlansButNotAChangeOrARelease(t *testing.T) {
 }
 
 func TestShedTouchesOneTransformer(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 4, 10)
 	order := shard.Order{Event: 1, Revision: 1, Start: r.minute(2), End: r.minute(32), Shed: "t2"}
 	offer := r.reserve(order)
@@ -209,6 +221,7 @@ func TestShedTouchesOneTransformer(t *testing.T) {
 }
 
 func TestWhatCannotBeWithdrawnShowsAsAtRisk(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	r.call(1)
 	r.run(20)
@@ -231,6 +244,7 @@ func TestWhatCannotBeWithdrawnShowsAsAtRisk(t *testing.T) {
 }
 
 func TestLedgerViewRemembersTheLastHour(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.call(1)
 	seen := map[int64]float64{}
@@ -250,6 +264,7 @@ func TestLedgerViewRemembersTheLastHour(t *testing.T) {
 }
 
 func TestEventStatusCountsHomes(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	r.call(1)
 	r.run(20)
@@ -264,6 +279,7 @@ func TestEventStatusCountsHomes(t *testing.T) {
 }
 
 func TestSilenceFollowsTheUsualReportInterval(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	for step := range 60 {
 		for i, h := range r.homes {
@@ -280,6 +296,7 @@ func TestSilenceFollowsTheUsualReportInterval(t *testing.T) {
 }
 
 func TestNothingIsPromisedForDevicesThatNeverReported(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.follower.Sections[0].Kept.Links, r.state.Sections[0].Kept.Links = 0, 0
 	r.failOver()
@@ -290,6 +307,7 @@ func TestNothingIsPromisedForDevicesThatNeverReported(t *testing.T) {
 }
 
 func TestUnenrolledHomeStaysChargedUntilItsPlanEnds(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.call(1)
 	r.run(20)
@@ -315,6 +333,7 @@ func TestUnenrolledHomeStaysChargedUntilItsPlanEnds(t *testing.T) {
 }
 
 func TestFactoryResetStartsNotesAgain(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.call(1)
 	r.run(20)
@@ -342,6 +361,7 @@ func TestFactoryResetStartsNotesAgain(t *testing.T) {
 
 func TestRestoreGrantsNothingUntilLostPlansAreOver(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	r.each(func(h *home) { h.keepsPlanToItself = true })
 	backup := roundTrip(t, r.state)
@@ -372,6 +392,7 @@ func TestRestoreGrantsNothingUntilLostPlansAreOver(t *testing.T) {
 }
 
 func TestHostileReportsChangeNothingButTheirOwnNotes(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.call(1)
 	r.run(15)
@@ -407,6 +428,7 @@ func TestHostileReportsChangeNothingButTheirOwnNotes(t *testing.T) {
 
 func TestMemoryStaysFlatAndOldEventsAreArchivedThenDropped(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newRig(t, 1, 6)
 	var sizes, rows []int
 	for day := range protocol.EventID(30) {
@@ -433,6 +455,7 @@ func TestMemoryStaysFlatAndOldEventsAreArchivedThenDropped(t *testing.T) {
 }
 
 func TestOneWildReportDoesNotSwampTheLoadShown(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.owner.Report(r.now, 0, &protocol.Report{Sequence: math.MaxUint64, Power: 1_000_000_000})
 	if load := r.view(owner.Query{Status: true}).Status.LoadKW; load > 200 {

@@ -22,6 +22,7 @@ func (r *rig) courseOf(h *home) schema.Course {
 }
 
 func TestADeviceThatLosesItsPlanIsChargedAsOverriding(t *testing.T) {
+	t.Parallel()
 	for _, memory := range []device.Memory{{Lost: true}, {}} {
 		r := newRig(t, 1, 10)
 		r.call(1)
@@ -46,6 +47,7 @@ func TestADeviceThatLosesItsPlanIsChargedAsOverriding(t *testing.T) {
 }
 
 func TestAnOverrideFreesAHomeAndAReleaseOnlyOnceItIsHeard(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 10)
 	r.call(1)
 	r.run(20)
@@ -68,6 +70,7 @@ func TestAnOverrideFreesAHomeAndAReleaseOnlyOnceItIsHeard(t *testing.T) {
 }
 
 func TestAnOverrideWhoseNoteWasLostIsPresumed(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 10)
 	r.call(1)
 	r.run(20)
@@ -80,6 +83,7 @@ func TestAnOverrideWhoseNoteWasLostIsPresumed(t *testing.T) {
 }
 
 func TestAReleaseCountsInNoEventThatHasYetToBegin(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 10)
 	r.call(1)
 	later := r.order(2)
@@ -93,6 +97,7 @@ func TestAReleaseCountsInNoEventThatHasYetToBegin(t *testing.T) {
 }
 
 func TestAPastEventsCountsStay(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	small := r.order(1)
 	small.End, small.AskPerHome = small.Start+10, 150
@@ -121,6 +126,7 @@ func TestAPastEventsCountsStay(t *testing.T) {
 }
 
 func TestADeviceThatAnswersNoPlanIsNamed(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 10)
 	r.homes[0].deaf = true
 	r.call(1)

@@ -35,6 +35,7 @@ func derateToOneHeater(t *testing.T, length protocol.Minute) (minutes int) {
 }
 
 func TestNoTurnStaysPastTheLimitInAFreeze(t *testing.T) {
+	t.Parallel()
 	for _, length := range []protocol.Minute{90, 150} {
 		if minutes := derateToOneHeater(t, length); minutes > 0 {
 			t.Errorf("after a cut of %d minutes, turns pass the limit in %d", length, minutes)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestPastOverridesSetWhatIsOfferedAndOutlastAnOwner(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 4, 20)
 	offered := func() commitment.Watts {
 		order := r.order(1)

@@ -37,8 +37,10 @@ func holdPastItsSlot(t *testing.T, limit protocol.Watts) (*rig, *home, shard.Ord
 }
 
 func TestCancelEndsTheCutOfAHomeWithNoTurnWhoseSlotHasPassed(t *testing.T) {
+	t.Parallel()
 	for name, limit := range map[string]protocol.Watts{"room for one turn": 20_000, "room for two": 23_000} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r, h, order := holdPastItsSlot(t, limit)
 			r.run(35)
 			r.endCut(order)

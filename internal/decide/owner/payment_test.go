@@ -214,6 +214,7 @@ func settleEvenings(t *testing.T, seed uint64) (*evenings, []*home) {
 
 func TestRowsAreWhatHomesDidWhateverBefallsThem(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	// In these an offline overrider ran for most of the cut and little after it, or the other way round.
 	hardest := []uint64{208, 348, 375}
 	for seed := range max(uint64(*paymentSeeds), slices.Max(hardest)+1) {

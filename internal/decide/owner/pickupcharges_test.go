@@ -58,6 +58,7 @@ func (r *rig) restart(h *home) {
 }
 
 func TestTheLedgerCountsThePickupsThatDevicesAreIn(t *testing.T) {
+	t.Parallel()
 	seeds := uint64(12)
 	if testing.Short() {
 		seeds = 2
@@ -100,6 +101,7 @@ func TestTheLedgerCountsThePickupsThatDevicesAreIn(t *testing.T) {
 }
 
 func TestAHomeThatWasOnceOverriddenIsStillTakenOver(t *testing.T) {
+	t.Parallel()
 	r := newSmallStandingStreet(t)
 	h := r.homes[0]
 	h.heater.Override(r.timer(), r.minute(5))

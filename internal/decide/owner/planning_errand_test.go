@@ -70,6 +70,7 @@ func plannedBeside(t *testing.T) (r *rig, slow *slowHost, tonight, morning shard
 }
 
 func TestACancelDoesNotWaitForACallThatIsBeingPlanned(t *testing.T) {
+	t.Parallel()
 	r, slow, tonight, _, request := plannedBeside(t)
 	stale := slices.Clone(slow.held)
 	r.endCut(tonight)
@@ -87,6 +88,7 @@ func TestACancelDoesNotWaitForACallThatIsBeingPlanned(t *testing.T) {
 }
 
 func TestAHomeExcludedWhileACallIsPlannedIsFreedAndCostsOnlyItsOwnPart(t *testing.T) {
+	t.Parallel()
 	whole, unhurried, _, _, request := plannedBeside(t)
 	unhurried.finishAll()
 	r, slow, _, _, _ := plannedBeside(t)
@@ -105,6 +107,7 @@ func TestAHomeExcludedWhileACallIsPlannedIsFreedAndCostsOnlyItsOwnPart(t *testin
 }
 
 func TestPlanningStopsOnceItsCallIsRefused(t *testing.T) {
+	t.Parallel()
 	r, slow, _, morning, _ := plannedBeside(t)
 	r.change(&shard.Verdict{Stage: shard.Refused, Order: morning})
 	if simulations := slow.finish(2); simulations > 0 || len(r.state.Event(morning.Event).Commitments) > 0 {
@@ -113,6 +116,7 @@ func TestPlanningStopsOnceItsCallIsRefused(t *testing.T) {
 }
 
 func TestPlansMadeForOrdersThatHaveChangedAreNotBooked(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	slow := r.holdErrands(owner.Routine)
 	order := r.call(1)
@@ -128,6 +132,7 @@ func TestPlansMadeForOrdersThatHaveChangedAreNotBooked(t *testing.T) {
 }
 
 func TestTheQuestionBeforeACancelDoesNotWaitForACallEither(t *testing.T) {
+	t.Parallel()
 	r, _, tonight, _, _ := plannedBeside(t)
 	tonight.Revision, tonight.End = tonight.Revision+1, r.minute(1)
 	if offer := r.ask(owner.Request{Preview: &tonight}).Offer; offer.PlannedHomes == 0 {

@@ -36,6 +36,7 @@ func (r *rig) feederAlarmed() bool {
 
 func TestAFeederIsHeldUnderItsOrdersLimitThroughANewOwner(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const limit = 60_000
 	r, order := limitedFeeder(t, limit)
 	preview := r.view(owner.Query{Overloads: &owner.OverloadQuery{Order: order, Budget: budgetsOf(order)[0]}}).Loads[0]
@@ -65,6 +66,7 @@ func TestAFeederIsHeldUnderItsOrdersLimitThroughANewOwner(t *testing.T) {
 
 func TestAFeederLimitThatWouldLeaveHomesColdIsGivenUpAndNamed(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r, order := limitedFeeder(t, 25_000)
 	order.Until = protection.Standing
 	r.protect(order)
@@ -75,6 +77,7 @@ func TestAFeederLimitThatWouldLeaveHomesColdIsGivenUpAndNamed(t *testing.T) {
 
 func TestAFeederLimitThatIsNotNearHoldsNobody(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r, order := limitedFeeder(t, 120_000)
 	r.protect(order)
 	if r.metered(180, streetOther); r.plansSent() > 0 {
@@ -84,6 +87,7 @@ func TestAFeederLimitThatIsNotNearHoldsNobody(t *testing.T) {
 
 func TestASectionGivesWattsUpOnlyOnceItsDevicesHaveTheirTurns(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const limit = 60_000
 	r, order := limitedFeeder(t, limit)
 	booked := func() protocol.Watts {
@@ -103,6 +107,7 @@ func TestASectionGivesWattsUpOnlyOnceItsDevicesHaveTheirTurns(t *testing.T) {
 // Homes take turns on both sides of such an hour, and so all through it. With no limit they all had one at once.
 func TestALimitThatIsLiftedForAnHourMakesNoNewPeak(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const usual, limit = streetOther + 40*1360, 62_000
 	for _, lifted := range []protocol.Watts{protocol.Free, 3 * limit} {
 		r, order := limitedFeeder(t, limit)

@@ -45,6 +45,7 @@ func (h *home) withoutHeat(from protocol.Minute) (minutes protocol.Minute) {
 
 func TestAHeaterThatWasNeverSeenRunningGetsTurnsThatItCanUse(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for name, c := range map[string]struct {
 		draws, limit protocol.Watts
 		frozen       bool
@@ -57,6 +58,7 @@ func TestAHeaterThatWasNeverSeenRunningGetsTurnsThatItCanUse(t *testing.T) {
 		"half as much, in a freeze": {4500, 100_000, true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newUnderratedStreet(t, c.draws, c.limit)
 			r.admit(1, 10, 180, 1200, func(o *shard.Order) { o.CeilingPct = 150 })
 			if r.run(2); c.frozen {
@@ -81,8 +83,10 @@ func TestAHeaterThatWasNeverSeenRunningGetsTurnsThatItCanUse(t *testing.T) {
 }
 
 func TestAHomeThatOptsOutGetsATurnThatItCanUseOrIsOutstanding(t *testing.T) {
+	t.Parallel()
 	for name, seenFirst := range map[string]bool{"seen running before": true, "never seen running": false, "never seen running, and no freeze": false} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newUnderratedStreet(t, 3200, 100_000)
 			if seenFirst {
 				r.run(180)
@@ -120,6 +124,7 @@ func TestAHomeThatOptsOutGetsATurnThatItCanUseOrIsOutstanding(t *testing.T) {
 
 func TestTurnsAreLongEnoughForACompressorsShortestRun(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, minutes := range []protocol.Millis{15, 30, 60} {
 		for _, cancelled := range []bool{false, true} {
 			r := newSilentRig(t, 1, 20)
@@ -152,6 +157,7 @@ func TestTurnsAreLongEnoughForACompressorsShortestRun(t *testing.T) {
 
 func TestAHeaterThatComesToNeedMoreThanAnyTurnIsLetGoBeforeItsFloor(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, draws := range []protocol.Watts{3600, 7000} {
 		for _, frozen := range []bool{false, true} {
 			t.Run(fmt.Sprint(draws, " W, frozen ", frozen), func(t *testing.T) {

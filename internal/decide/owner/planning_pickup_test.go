@@ -74,6 +74,7 @@ func (r *rig) standingBy() (n int) {
 }
 
 func TestColdHomesTakeTurnsWhenPowerReturnsUntilPlansTakeOver(t *testing.T) {
+	t.Parallel()
 	r := newTightStreet(t)
 	r.cutPower(120, r.homes...)
 	if night := r.metered(30, streetOther); night.peak <= streetLimit {
@@ -100,6 +101,7 @@ func TestColdHomesTakeTurnsWhenPowerReturnsUntilPlansTakeOver(t *testing.T) {
 
 func TestAFlickerOrOneHomesPowerCutIsSoonOver(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, homes := range []int{1, 20} {
 		r := newStandingStreet(t)
 		r.cutPower(0, r.homes[:homes]...)
@@ -112,6 +114,7 @@ func TestAFlickerOrOneHomesPowerCutIsSoonOver(t *testing.T) {
 
 func TestSchedulesStandByOnlyWhileTheOrderDoesAndCostFewPlans(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.each(r.upgrade)
 	r.protect(r.standingOrder())
@@ -133,6 +136,7 @@ func TestSchedulesStandByOnlyWhileTheOrderDoesAndCostFewPlans(t *testing.T) {
 
 func TestEndingAnOrderDoesNotFreeColdHomesTogether(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newStandingStreet(t)
 	r.cutPower(120, r.homes...)
 	r.metered(10, streetOther)
@@ -146,6 +150,7 @@ func TestEndingAnOrderDoesNotFreeColdHomesTogether(t *testing.T) {
 }
 
 func TestExclusionsAndReleasesComeBeforeAPickup(t *testing.T) {
+	t.Parallel()
 	for _, limit := range []protocol.Watts{streetLimit, 4 * streetLimit} { // with plans, and with schedules alone
 		r := newTightStreet(t)
 		r.setLimit(limit)
@@ -170,6 +175,7 @@ func TestExclusionsAndReleasesComeBeforeAPickup(t *testing.T) {
 
 func TestAHomeThatMissesItsTakeOverDrawsOnlyWhatIsBooked(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newStandingStreet(t)
 	r.cutPower(120, r.homes...)
 	r.metered(45, streetOther)
@@ -197,6 +203,7 @@ func TestAHomeThatMissesItsTakeOverDrawsOnlyWhatIsBooked(t *testing.T) {
 // A device may hold its old caps or the plan that repeats its pickup's turns. On a street with little other load, the two came to more than the limit.
 func TestTakingOverFromPickupsNeverCommitsMoreThanTheLimit(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const other, limit = 3_000, 42_000
 	r := newRig(t, 1, 20)
 	r.each(r.upgrade)

@@ -55,6 +55,7 @@ func (r *rig) planEnds() (ends []protocol.Minute) {
 
 func TestProtectionKeepsALimitThatThermostatsWouldPassThroughNewOwners(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	if night := newTightStreet(t).metered(240, streetOther); night.peak <= streetLimit {
 		t.Fatalf("with no order the load reached only %d W", night.peak)
 	}
@@ -78,6 +79,7 @@ func TestProtectionKeepsALimitThatThermostatsWouldPassThroughNewOwners(t *testin
 }
 
 func TestProtectionHoldsNobodyWhereItIsNotNeededOrNotOrdered(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	r.setLimit(streetLimit)
 	order := r.standingOrder()
@@ -89,6 +91,7 @@ func TestProtectionHoldsNobodyWhereItIsNotNeededOrNotOrdered(t *testing.T) {
 }
 
 func TestAnEndedOrderLetsHomesGoOneAtATimeEvenInAFreeze(t *testing.T) {
+	t.Parallel()
 	for _, frozen := range []bool{false, true} {
 		r := newTightStreet(t)
 		r.protect(r.standingOrder())
@@ -109,6 +112,7 @@ func TestAnEndedOrderLetsHomesGoOneAtATimeEvenInAFreeze(t *testing.T) {
 }
 
 func TestAnEndedOrderLeavesNoCapsToFollowAnOverride(t *testing.T) {
+	t.Parallel()
 	r := newTightStreet(t)
 	r.protect(r.standingOrder())
 	r.keepsLimit(90)
@@ -122,6 +126,7 @@ func TestAnEndedOrderLeavesNoCapsToFollowAnOverride(t *testing.T) {
 }
 
 func TestATimedOrderHoldsNobodyBeforeItsStartAndEndsByItself(t *testing.T) {
+	t.Parallel()
 	r := newTightStreet(t)
 	order := protection.Order{ID: 1, From: r.minute(30), Until: r.minute(210)}
 	r.protect(order)
@@ -135,6 +140,7 @@ func TestATimedOrderHoldsNobodyBeforeItsStartAndEndsByItself(t *testing.T) {
 }
 
 func TestAFreezeStopsNewProtectionAndItGoesOnAfterwards(t *testing.T) {
+	t.Parallel()
 	r := newTightStreet(t)
 	r.freeze()
 	r.protect(r.standingOrder())
@@ -148,6 +154,7 @@ func TestAFreezeStopsNewProtectionAndItGoesOnAfterwards(t *testing.T) {
 
 func TestProtectionLastsThroughALongFreeze(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newTightStreet(t)
 	r.protect(r.standingOrder())
 	r.keepsLimit(90)
@@ -161,6 +168,7 @@ func TestProtectionLastsThroughALongFreeze(t *testing.T) {
 
 func TestProtectionGoesOnAfterARestoreThatLostItsPlans(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newTightStreet(t)
 	r.freeze()
 	r.protect(r.standingOrder())
@@ -173,6 +181,7 @@ func TestProtectionGoesOnAfterARestoreThatLostItsPlans(t *testing.T) {
 }
 
 func TestExclusionsAndOverridesComeBeforeProtection(t *testing.T) {
+	t.Parallel()
 	r := newTightStreet(t)
 	medical, optedOut, later, overriding := r.homes[0], r.homes[1], r.homes[2], r.homes[3]
 	r.flagMedical(medical)
@@ -196,6 +205,7 @@ func TestExclusionsAndOverridesComeBeforeProtection(t *testing.T) {
 
 func TestAnEventRunsOnTopOfProtectionAndRecoversUnderIt(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const limit = 62_000 // with no history, a tighter street is not known to have room to recover
 	r := newTightStreet(t)
 	r.setLimit(limit)
@@ -217,6 +227,7 @@ func TestAnEventRunsOnTopOfProtectionAndRecoversUnderIt(t *testing.T) {
 }
 
 func TestTonightsListSaysWhatProtectionWouldSaveAndBooksNothing(t *testing.T) {
+	t.Parallel()
 	for limit, want := range map[protocol.Watts]schema.Remedy{58_000: schema.RemedySaved, 30_000: schema.RemedyBeyond} {
 		r := newRig(t, 1, 20)
 		r.setLimit(limit)
@@ -232,6 +243,7 @@ func TestTonightsListSaysWhatProtectionWouldSaveAndBooksNothing(t *testing.T) {
 }
 
 func TestTheOperatorIsToldOnlyWhereProtectionCannotKeepALimit(t *testing.T) {
+	t.Parallel()
 	r := newTightStreet(t)
 	r.protect(r.standingOrder())
 	if r.metered(20, streetOther); r.alarmed("beyond_protection", "t0") {

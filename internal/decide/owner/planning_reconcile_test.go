@@ -95,6 +95,7 @@ func eachObstacle(t *testing.T, test func(t *testing.T, r *rig, order shard.Orde
 	for name, obstacle := range obstacles {
 		for _, limit := range []protocol.Watts{100_000, 72_000, 66_000} {
 			t.Run(fmt.Sprint(name, " ", limit), func(t *testing.T) {
+				t.Parallel()
 				r, order := newStreet(t, limit)
 				test(t, r, order, func() { obstacle(r) })
 			})
@@ -104,9 +105,11 @@ func eachObstacle(t *testing.T, test func(t *testing.T, r *rig, order shard.Orde
 
 func TestCancelBeforeTheStartLeavesNoCutInAnyPlan(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for name, obstacle := range obstacles {
 		for _, limit := range []protocol.Watts{100_000, 72_000, 66_000} {
 			t.Run(fmt.Sprint(name, " ", limit), func(t *testing.T) {
+				t.Parallel()
 				r, order := newStreetWithNotice(t, limit, 180) // so no home is being preheated yet
 				obstacle(r)
 				r.endCut(order)
@@ -125,6 +128,7 @@ func TestCancelBeforeTheStartLeavesNoCutInAnyPlan(t *testing.T) {
 
 func TestCancelInPreheatingFreesHomesAsThereIsRoomAndCountsTheRest(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	test := func(t *testing.T, r *rig, order shard.Order, obstruct func()) {
 		obstruct()
 		r.endCut(order)
@@ -147,6 +151,7 @@ func TestCancelInPreheatingFreesHomesAsThereIsRoomAndCountsTheRest(t *testing.T)
 	eachObstacle(t, test)
 	for name, obstacle := range obstacles {
 		t.Run(name+" on the tightest street that preheats", func(t *testing.T) {
+			t.Parallel()
 			r, order := newTightestPreheatingStreet(t)
 			test(t, r, order, func() { obstacle(r) })
 		})
@@ -172,6 +177,7 @@ func (r *rig) heldHomes(from, until protocol.Minute) (n int) {
 
 func TestCancelInMidCutBringsHeatBackInWaves(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	eachObstacle(t, func(t *testing.T, r *rig, order shard.Order, obstruct func()) {
 		r.run(70)
 		obstruct()
@@ -219,6 +225,7 @@ func TestCancelInMidCutBringsHeatBackInWaves(t *testing.T) {
 }
 
 func TestCancelInAFreezeKeepsUnderTheFeedersPeak(t *testing.T) {
+	t.Parallel()
 	r, order := newStreet(t, 100_000)
 	noEvent := r.peakQuarterHour(30) // the forecast has its peak a little higher, later on
 	r.run(70)
@@ -232,6 +239,7 @@ func TestCancelInAFreezeKeepsUnderTheFeedersPeak(t *testing.T) {
 
 func TestExcludedHomeIsBroughtOutInAnyPhase(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	exclusions := []func(*rig, *home){
 		func(r *rig, h *home) { r.edit(h, func(row *grid.Home) { row.Medical = true }) },
 		func(r *rig, h *home) { r.change(&shard.Unenrol{Home: h.id}) },
@@ -241,6 +249,7 @@ func TestExcludedHomeIsBroughtOutInAnyPhase(t *testing.T) {
 	}
 	for phase, minutes := range map[string]int{"before": 0, "cutting": 70, "recovering": 160} {
 		t.Run(phase, func(t *testing.T) {
+			t.Parallel()
 			eachObstacle(t, func(t *testing.T, r *rig, _ shard.Order, obstruct func()) {
 				r.run(minutes)
 				obstruct()
@@ -263,6 +272,7 @@ func TestExcludedHomeIsBroughtOutInAnyPhase(t *testing.T) {
 }
 
 func TestNoPlanHoldsAHomeInAnOptOutOrCutsItForAnEventThatOverlapsOne(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	order := r.order(1)
 	order.End += 60
@@ -285,6 +295,7 @@ func TestNoPlanHoldsAHomeInAnOptOutOrCutsItForAnEventThatOverlapsOne(t *testing.
 }
 
 func TestShorteningTheFirstOfTwoCutsInAFreezeKeepsTheSecond(t *testing.T) {
+	t.Parallel()
 	r, first := newStreet(t, 150_000)
 	r.each(r.upgrade) // or the second cut would wait for the first to end
 	r.run(1)
@@ -306,6 +317,7 @@ func TestShorteningTheFirstOfTwoCutsInAFreezeKeepsTheSecond(t *testing.T) {
 }
 
 func TestDeratingInAFreezeTakesBackTheTurnsThatNoLongerFit(t *testing.T) {
+	t.Parallel()
 	r, order := newStreet(t, 100_000)
 	r.run(100)
 	r.change(&shard.Freeze{Frozen: true})
@@ -325,6 +337,7 @@ func TestDeratingInAFreezeTakesBackTheTurnsThatNoLongerFit(t *testing.T) {
 
 func TestHomesAreLetGoInAFreezeBehindATransformerDeratedBelowTheirNormalDraw(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	// With no event they reach about 40 kW, and their old plans had turns of 54 kW. A cancel frees them on
 	// the ledger's estimate of their debt, which is too low here, so it only does no worse than those plans.
 	for cancelled, most := range map[bool]protocol.Watts{false: 14 * pump, true: 18 * pump} {
@@ -345,6 +358,7 @@ func TestHomesAreLetGoInAFreezeBehindATransformerDeratedBelowTheirNormalDraw(t *
 }
 
 func TestSilentDeviceGetsOneWithdrawalAndRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
 	r, order := newStreet(t, 100_000)
 	silent, deaf := r.homes[0], r.homes[1]
 	silent.mute, silent.deaf, deaf.deaf = true, true, true
@@ -380,6 +394,7 @@ func TestSilentDeviceGetsOneWithdrawalAndRaisesNoAlarm(t *testing.T) {
 }
 
 func TestReleaseThatCannotFitIsRefusedUnlessForced(t *testing.T) {
+	t.Parallel()
 	r, order := newStreet(t, 66_000)
 	r.run(int(order.End - r.minute(2)))
 	r.change(&shard.Freeze{Frozen: true})
@@ -410,6 +425,7 @@ func TestReleaseThatCannotFitIsRefusedUnlessForced(t *testing.T) {
 }
 
 func TestReleasingAHomeUnderNoPlanRecordsNothing(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	h := r.homes[0]
 	if err := r.replies[r.send(owner.Request{Change: &shard.FreeHome{Home: h.id}})].Err; err == nil || err.Code != shard.NoPlan {
@@ -428,6 +444,7 @@ func (r *rig) restoreTo(backup *shard.State) {
 }
 
 func TestPlansLostToARestoreAreSentBackAndWithdrawn(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	backup := roundTrip(t, r.state)
 	r.call(1)
@@ -448,6 +465,7 @@ func TestPlansLostToARestoreAreSentBackAndWithdrawn(t *testing.T) {
 }
 
 func TestLostPlansThatAreNotSentBackAreLiftedOneAtATime(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.each(func(h *home) { h.keepsPlanToItself = true })
 	backup := roundTrip(t, r.state)
@@ -472,6 +490,7 @@ func TestLostPlansThatAreNotSentBackAreLiftedOneAtATime(t *testing.T) {
 }
 
 func TestTheWarmestHomesWaitAfterACancelInPreheating(t *testing.T) {
+	t.Parallel()
 	const calling = 20.48 // the bottom of the swing, less a few minutes' notice
 	for limit := protocol.Watts(80_000); limit <= 86_000; limit += 2000 {
 		r, order := newStreet(t, limit)

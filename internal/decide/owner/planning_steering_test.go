@@ -10,6 +10,7 @@ import (
 )
 
 func TestAnOwnerHandsItsSteerToANewCoordinator(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.admit(1, 5, 120, 300)
 	resume := func() *owner.Steer { return r.view(owner.Query{Balance: 1, Resumes: true}).Balance.Kept }
@@ -29,6 +30,7 @@ func TestAnOwnerHandsItsSteerToANewCoordinator(t *testing.T) {
 }
 
 func TestTheLiveFeedSharesACorrectionAsTheReportDoes(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.admit(1, 5, 60, 300)
 	r.run(20)

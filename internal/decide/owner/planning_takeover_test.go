@@ -38,6 +38,7 @@ func takeOverPeaks(t *testing.T, streets uint64, missing int) (overs []protocol.
 
 func TestPlansThatTakeOverKeepTheLimit(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	// Ten that take no new plan leave their schedules for turns that were planned before the outage.
 	for missing, allowed := range map[int]protocol.Watts{4: 0, 10: pump} {
 		if overs, _ := takeOverPeaks(t, 3, missing); slices.Max(overs) > allowed {
@@ -48,6 +49,7 @@ func TestPlansThatTakeOverKeepTheLimit(t *testing.T) {
 
 func TestPlansThatTakeOverInEveryHomeStillPassTheLimit(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const streets, knownMean, knownMost = 10, 2800, 2*pump + 500
 	overs, minutes := takeOverPeaks(t, streets, 0)
 	var mean protocol.Watts

@@ -11,6 +11,7 @@ import (
 )
 
 func TestTonightsListIsKeptUntilItAgesOrSomethingChanges(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 6)
 	r.runMetered(5)
 	list := func(kept bool) *schema.Overloads {
@@ -42,6 +43,7 @@ func TestTonightsListIsKeptUntilItAgesOrSomethingChanges(t *testing.T) {
 }
 
 func TestAnOrderForNextWeekIsNoProtectionTonight(t *testing.T) {
+	t.Parallel()
 	const week = 7 * 24 * 60
 	r := newTightStreet(t)
 	r.protect(protection.Order{ID: 1, From: r.minute(week), Until: r.minute(week + 120)})

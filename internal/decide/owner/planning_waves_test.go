@@ -28,6 +28,7 @@ func cancelledWithSlowLinks(t *testing.T, held ...owner.Rank) (*rig, *slowHost, 
 }
 
 func TestRepeatsOfAQuestionAboutACancelShareOneRehearsal(t *testing.T) {
+	t.Parallel()
 	r, slow, order := cancelledWithSlowLinks(t, owner.Trial, owner.Wave)
 	question := owner.Request{Revised: &owner.Revised{Event: order.Event, Revision: order.Revision + 1}}
 	first, before := r.send(question), len(slow.held)
@@ -45,6 +46,7 @@ func TestRepeatsOfAQuestionAboutACancelShareOneRehearsal(t *testing.T) {
 }
 
 func TestACancelsLaterWavesGiveWayToACall(t *testing.T) {
+	t.Parallel()
 	turns := func(called bool) (ranks []owner.Rank) {
 		r, _, _ := cancelledWithSlowLinks(t)
 		r.owner.SetAside(func(e *owner.Errand) {

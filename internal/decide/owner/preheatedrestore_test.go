@@ -24,6 +24,7 @@ func newPreheatedStreet(t *testing.T, limit protocol.Watts, minutes int) (r *rig
 
 func TestARestoreInPreheatingKeepsHeatFromNoHomeInTouch(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const silent, calling = 3, 20.45 // the bottom of the swing, less a few minutes' notice
 	for _, limit := range []protocol.Watts{68_000, 70_000} {
 		for _, minutes := range []int{21, 31, 43} {
@@ -46,6 +47,7 @@ func TestARestoreInPreheatingKeepsHeatFromNoHomeInTouch(t *testing.T) {
 }
 
 func TestAPlanThatComesBackOwesNoMoreThanTheTimeSinceTheBackupAllows(t *testing.T) {
+	t.Parallel()
 	for _, minutes := range []int{8, 31, 70} {
 		r, _, backup := newPreheatedStreet(t, 70_000, minutes)
 		lost := r.state

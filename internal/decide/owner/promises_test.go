@@ -15,6 +15,7 @@ import (
 )
 
 func TestNoPlanLeavesBeforeItIsCommittedAndReleased(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	order := r.order(1)
 	r.stalled = true
@@ -40,6 +41,7 @@ func TestNoPlanLeavesBeforeItIsCommittedAndReleased(t *testing.T) {
 }
 
 func TestAcknowledgedEventSurvivesItsOwner(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 4, 20)
 	order := r.order(1)
 	offered := r.reserve(order)
@@ -57,6 +59,7 @@ func TestAcknowledgedEventSurvivesItsOwner(t *testing.T) {
 }
 
 func TestAcknowledgedChangeSurvivesItsOwner(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	order := r.call(1)
 	r.run(30)
@@ -78,6 +81,7 @@ func TestAcknowledgedChangeSurvivesItsOwner(t *testing.T) {
 }
 
 func TestEventThatCannotFitIsScaledDownNotOverbooked(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	tight := r.state.Transformers[1].Transformer
 	tight.Limit = 20_000
@@ -96,6 +100,7 @@ func TestEventThatCannotFitIsScaledDownNotOverbooked(t *testing.T) {
 }
 
 func TestRefusedEventIsNoticedByNoHome(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	order := r.order(1)
 	first := r.reserve(order)
@@ -116,6 +121,7 @@ func TestRefusedEventIsNoticedByNoHome(t *testing.T) {
 
 func TestEveryDispatchLeavesARecord(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	r.call(1)
 	r.run(20)
@@ -171,6 +177,7 @@ func (r *rig) checkRecord() {
 }
 
 func TestReductionIsReportedWithinFiveMinutesAcrossAFailover(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 4, 20)
 	r.call(1)
 	r.run(40)
@@ -186,6 +193,7 @@ func TestReductionIsReportedWithinFiveMinutesAcrossAFailover(t *testing.T) {
 
 func TestLearningIsSavedByOwnersThatLastTwoMinutes(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.call(1)
 	for range 3 {
@@ -236,6 +244,7 @@ func (r *rig) checkHeadroom() {
 
 func TestPromisesHoldThroughRandomFaults(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for seed := range uint64(12) {
 		r := newRig(t, 4, 8)
 		r.random = rand.New(rand.NewPCG(seed, 3))

@@ -23,9 +23,11 @@ func (r *rig) bookTwoCuts(second protocol.Minute) (events []shard.Order) {
 
 func TestASecondEventsHomesTakeTurnsInTheMinutesOfACancelledCut(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const limit = 56_000
 	for _, second := range []protocol.Minute{420, 600, 900} {
 		t.Run(fmt.Sprint(second), func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, 1, 20)
 			r.each(r.upgrade)
 			r.metered(24*60, streetOther)
@@ -49,6 +51,7 @@ func TestASecondEventsHomesTakeTurnsInTheMinutesOfACancelledCut(t *testing.T) {
 
 func TestAnOrderKeepsNothingOfACancelledCut(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, second := range []protocol.Minute{420, 600, 900} {
 		r := newRig(t, 1, 20)
 		r.each(r.upgrade)

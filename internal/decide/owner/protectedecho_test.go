@@ -8,6 +8,7 @@ import (
 
 func TestAPromiseInAProtectedEchoComesOnTopOfProtection(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	var drawn [2]float64
 	var firm float64
 	for i := range drawn {

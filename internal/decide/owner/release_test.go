@@ -40,6 +40,7 @@ func (r *rig) release(homes ...*home) {
 }
 
 func TestReleasedHomesAreMadeRoomForOrElseRaiseAnAlarm(t *testing.T) {
+	t.Parallel()
 	for released, overloads := range map[int]bool{8: false, 16: true} {
 		r := newRig(t, 1, 20)
 		r.setLimit(66_000)
@@ -56,6 +57,7 @@ func TestReleasedHomesAreMadeRoomForOrElseRaiseAnAlarm(t *testing.T) {
 }
 
 func TestReleasedHomesAreNeverHeldAgain(t *testing.T) {
+	t.Parallel()
 	r := newRecoveringRig(t)
 	r.release(r.homes...)
 	for range 4 * 60 {
@@ -66,6 +68,7 @@ func TestReleasedHomesAreNeverHeldAgain(t *testing.T) {
 }
 
 func TestHomeReleasedAloneIsNeverHeldAgain(t *testing.T) {
+	t.Parallel()
 	r := newRecoveringRig(t)
 	h := r.held()
 	r.each(func(other *home) { other.deaf, other.mute = other != h, other != h })
@@ -79,6 +82,7 @@ func TestHomeReleasedAloneIsNeverHeldAgain(t *testing.T) {
 }
 
 func TestCatchingUpIsTakenFromTheHeadroom(t *testing.T) {
+	t.Parallel()
 	reserve := func(released int) protocol.Watts {
 		r := newRecoveringRig(t)
 		r.release(r.homes[:released]...)
@@ -93,6 +97,7 @@ func TestCatchingUpIsTakenFromTheHeadroom(t *testing.T) {
 }
 
 func TestAHomeReleasedInTheCutIsMarkedInSettlement(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	order := r.call(1)
 	r.run(30)
@@ -115,6 +120,7 @@ func TestAHomeReleasedInTheCutIsMarkedInSettlement(t *testing.T) {
 // The homes catch up for hours, and their neighbours' plans end meanwhile on a transformer that their normal draw all but fills.
 func TestAReleaseIsNotRefusedForLoadThatCanStillBePutOff(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newMeteredStreet(t, 90_000, 180)
 	r.metered(60, usualOther)
 	for _, h := range r.homes[:3] {

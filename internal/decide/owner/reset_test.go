@@ -13,6 +13,7 @@ import (
 )
 
 func TestOverridesOutlastAFactoryResetThatNobodyAnnounced(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.call(1)
 	r.run(20)
@@ -37,6 +38,7 @@ func TestOverridesOutlastAFactoryResetThatNobodyAnnounced(t *testing.T) {
 }
 
 func TestAnAnnouncedResetEndsNoOverrideOrRelease(t *testing.T) {
+	t.Parallel()
 	override := func(r *rig, h *home) { h.heater.Override(r.timer(), 0) }
 	release := func(r *rig, h *home) { r.change(&shard.FreeHome{Home: h.id, Force: true}) }
 	for name, c := range map[string]struct {
@@ -51,6 +53,7 @@ func TestAnAnnouncedResetEndsNoOverrideOrRelease(t *testing.T) {
 		"released in the cut":               {20, release, true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, 1, 20)
 			order := r.order(1)
 			order.AskPerHome = 10_000
@@ -82,6 +85,7 @@ func TestAnAnnouncedResetEndsNoOverrideOrRelease(t *testing.T) {
 }
 
 func TestAnOverrideOutlastsTheThermostatThatItWasMadeOn(t *testing.T) {
+	t.Parallel()
 	c := &twoShards{rig: newRig(t, 1, 20), other: newRig(t, 0, 0), drawn: map[*home]float64{}, version: 100}
 	c.order = c.rig.order(1)
 	c.order.AskPerHome = 10_000
@@ -103,6 +107,7 @@ func TestAnOverrideOutlastsTheThermostatThatItWasMadeOn(t *testing.T) {
 
 func TestACancelHoldsNoOverriddenHomeThatWasResetUnannounced(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for name, c := range map[string]struct {
 		obstacle      string
 		before, after int // the minutes between the reset and the cancel, and then until it must be free

@@ -29,6 +29,7 @@ func restoredInACut(t *testing.T, waiting int, length protocol.Minute, ask proto
 
 func TestAnExtensionAfterARestoreMakesNoNewPeak(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for name, waiting := range map[string]int{"all wait": 5, "most wait": 4, "some wait": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -49,6 +50,7 @@ func TestAnExtensionAfterARestoreMakesNoNewPeak(t *testing.T) {
 
 func TestALowerTargetComesIntoForceAfterARestore(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const target = 40_000
 	for name, waiting := range map[string]int{"all wait": 5, "most wait": 4, "none waits": 0} {
 		t.Run(name, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 // The homes hold plans that the backup never saw. Whatever is confirmed frees its home, and a refusal gives way to force.
 func TestAReleaseAfterARestoreFreesItsHomeOrIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		limit               protocol.Watts
 		comeBack, needForce bool

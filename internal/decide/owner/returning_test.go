@@ -9,6 +9,7 @@ import (
 )
 
 func TestAHomeThatWasSilentAtACancelKeepsNoneOfTheCutWhereThereIsRoom(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		obstacle   string
 		ceilingPct int32

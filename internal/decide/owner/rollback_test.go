@@ -9,6 +9,7 @@ import (
 )
 
 func TestFirmwareThatIsRolledBackTakesNoTurns(t *testing.T) {
+	t.Parallel()
 	r := newStandingStreet(t)
 	takingTurns := func() int {
 		q := owner.PickupQuery{Order: r.standingOrder(), Outage: planner.Outage{Lost: r.minute(0), Back: r.minute(60)}}
@@ -24,6 +25,7 @@ func TestFirmwareThatIsRolledBackTakesNoTurns(t *testing.T) {
 }
 
 func TestFirmwareThatIsRolledBackGetsNoEpisodes(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.each(r.upgrade)
 	r.run(2)

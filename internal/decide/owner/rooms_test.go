@@ -11,6 +11,7 @@ import (
 )
 
 func TestAHomeWithSeveralHeatersIsCountedAndSettledOnce(t *testing.T) {
+	t.Parallel()
 	const homes = 10
 	r := newSilentRig(t, 1, homes)
 	var rooms []grid.Device

@@ -26,6 +26,7 @@ func (r *rig) runAtLeast(run protocol.Millis) {
 // The cut runs from minute 15 to minute 135, and the street's normal load is 47 kW.
 func TestAfterADeepDeratingHomesNeitherChillNorComeBackInStep(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const coldestAllowed = 19
 	quiet := newRig(t, 1, 20)
 	quiet.metered(8*60, usualOther)

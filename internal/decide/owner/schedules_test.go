@@ -45,6 +45,7 @@ func (r *rig) isOutstanding(h *home) bool {
 }
 
 func TestAnExclusionEndsAPickupThatOutlastsItsOrder(t *testing.T) {
+	t.Parallel()
 	for name, exclude := range exclusions {
 		r := newRoomyStandingStreet(t, 30)
 		r.cutPower(60, r.homes...)
@@ -60,6 +61,7 @@ func TestAnExclusionEndsAPickupThatOutlastsItsOrder(t *testing.T) {
 }
 
 func TestAnExclusionInAnOutageIsOutstandingUntilPowerReturns(t *testing.T) {
+	t.Parallel()
 	for name, exclude := range exclusions {
 		for _, ordered := range []protocol.Minute{10, 600} {
 			r := newRoomyStandingStreet(t, ordered)
@@ -80,6 +82,7 @@ func TestAnExclusionInAnOutageIsOutstandingUntilPowerReturns(t *testing.T) {
 
 func TestATighterFloorReachesAScheduleEvenInAFreeze(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newRoomyStandingStreet(t, 3000)
 	near, away := r.homes[0], r.homes[1]
 	away.deaf, away.mute = true, true
@@ -100,6 +103,7 @@ func TestATighterFloorReachesAScheduleEvenInAFreeze(t *testing.T) {
 }
 
 func TestARemovedDeviceGetsNoNewSchedule(t *testing.T) {
+	t.Parallel()
 	r := newStandingStreet(t)
 	h := r.homes[17]
 	r.removeDevices(h)
@@ -109,6 +113,7 @@ func TestARemovedDeviceGetsNoNewSchedule(t *testing.T) {
 }
 
 func TestAHeaterThatNeedsItsStripsKeepsNoSchedule(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.setLimit(200_000)
 	always, later := r.homes[0], r.homes[1]
@@ -138,6 +143,7 @@ func (r *rig) pickupMinutes() (sum protocol.Minute) {
 }
 
 func TestSchedulesLeaveRoomForEveryHomeThatHasNone(t *testing.T) {
+	t.Parallel()
 	minutes := map[string]protocol.Minute{}
 	for _, name := range []string{"medical", "opt-out"} {
 		r := newTightStreet(t)
@@ -155,6 +161,7 @@ func TestSchedulesLeaveRoomForEveryHomeThatHasNone(t *testing.T) {
 }
 
 func TestHomesThatTakeOthersPlacesGetSchedules(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 10)
 	r.each(r.upgrade)
 	order := r.standingOrder()
@@ -176,6 +183,7 @@ func TestHomesThatTakeOthersPlacesGetSchedules(t *testing.T) {
 
 // A device that ticks slowly may adopt any later plan before it has acted on the one that took over.
 func TestEveryPlanAfterATakeOverNamesThePowerCut(t *testing.T) {
+	t.Parallel()
 	r := newStandingStreet(t)
 	lost := r.minute(0)
 	r.cutPower(20, r.homes...)
@@ -206,6 +214,7 @@ func TestEveryPlanAfterATakeOverNamesThePowerCut(t *testing.T) {
 
 func TestAnExclusionEndsAPickupThatARestoreLost(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for name, exclude := range exclusions {
 		for _, outage := range []int{60, 300} {
 			r := newRoomyStandingStreet(t, 30)
@@ -223,6 +232,7 @@ func TestAnExclusionEndsAPickupThatARestoreLost(t *testing.T) {
 }
 
 func TestPlansTakeOverFromAPickupThatARestoreLost(t *testing.T) {
+	t.Parallel()
 	r := newStandingStreet(t)
 	backup := roundTrip(t, r.state)
 	r.cutPower(60, r.homes...)
@@ -234,6 +244,7 @@ func TestPlansTakeOverFromAPickupThatARestoreLost(t *testing.T) {
 }
 
 func TestProtectingPlansAreWithdrawnAfterABackupFromBeforeTheirOrderIsRestored(t *testing.T) {
+	t.Parallel()
 	for _, roomy := range []bool{true, false} {
 		r := newTightStreet(t)
 		backup := roundTrip(t, r.state)
@@ -257,6 +268,7 @@ func TestProtectingPlansAreWithdrawnAfterABackupFromBeforeTheirOrderIsRestored(t
 }
 
 func TestAFloorThatWasTightenedBeforeAnUpgradeReachesAPickupAfterIt(t *testing.T) {
+	t.Parallel()
 	r := newRoomyStandingStreet(t, 30)
 	r.state.Level, r.follower.Level = wire.Format5, wire.Format5
 	r.cutPower(60, r.homes...)

@@ -38,6 +38,7 @@ func (r *rig) allowEvents(events int32) {
 
 func TestAnEventOnNamedTransformersIsGivenByThemBesideTheirNeighboursEvent(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, around := range []protocol.Minute{0, 30} {
 		r, twin := newOneFeeder(t, 8), newOneFeeder(t, 8)
 		order := r.admit(1, 45, 60, 700, naming("t0"))
@@ -60,6 +61,7 @@ func TestAnEventOnNamedTransformersIsGivenByThemBesideTheirNeighboursEvent(t *te
 }
 
 func TestAShedTakesHomesThatAreAtTheirLimitForTheEventAroundIt(t *testing.T) {
+	t.Parallel()
 	r := newOneFeeder(t, 3)
 	r.allowOneEvent()
 	r.admit(1, 5, 20, 3000, naming("t0"))
@@ -78,6 +80,7 @@ func TestAShedTakesHomesThatAreAtTheirLimitForTheEventAroundIt(t *testing.T) {
 }
 
 func TestAnExtensionThatReachesAnEventOfOtherHomesKeepsItsOwn(t *testing.T) {
+	t.Parallel()
 	r := newOneFeeder(t, 3)
 	r.allowOneEvent()
 	order := r.admit(1, 10, 60, 900, naming("t0"))
@@ -96,6 +99,7 @@ func TestAnExtensionThatReachesAnEventOfOtherHomesKeepsItsOwn(t *testing.T) {
 }
 
 func TestAnAmendedEventKeepsItsHomesFromALaterCall(t *testing.T) {
+	t.Parallel()
 	r := newOneFeeder(t, 2)
 	r.allowOneEvent()
 	old := r.admit(1, 40*60, 60, 800, naming("t0"))
@@ -110,6 +114,7 @@ func TestAnAmendedEventKeepsItsHomesFromALaterCall(t *testing.T) {
 }
 
 func TestASmallEventUsesOnlyTheHomesThatItTakes(t *testing.T) {
+	t.Parallel()
 	r := newOneFeeder(t, 2)
 	r.allowOneEvent()
 	r.admit(1, 5, 20, 60)
@@ -131,6 +136,7 @@ func TestASmallEventUsesOnlyTheHomesThatItTakes(t *testing.T) {
 }
 
 func TestAConfirmedCallSeesALimitThatWasSetAfterItsPreview(t *testing.T) {
+	t.Parallel()
 	r := newOneFeeder(t, 1)
 	r.admit(1, 5, 20, 3000)
 	r.run(300)
@@ -169,6 +175,7 @@ func lowerAnAsk(t *testing.T, rested int) (lowered, afresh int) {
 
 func TestALoweredAskLetsGoOfTheHomesThatItNoLongerNeeds(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, rested := range []int{10, 20, 30, 45, 70} {
 		if lowered, afresh := lowerAnAsk(t, rested); lowered > min(afresh+4, 10) {
 			t.Errorf("after %d minutes it takes %d homes of 40, and %d if it was as low from the first", rested, lowered, afresh)
@@ -178,6 +185,7 @@ func TestALoweredAskLetsGoOfTheHomesThatItNoLongerNeeds(t *testing.T) {
 
 func TestAnAskThatIsLoweredJustAfterAMassRebootStillKeepsTooManyHomes(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	lowered, afresh := lowerAnAsk(t, 2)
 	knownbug.Expect(t, "lowered_ask_keeps_every_home", lowered > afresh+4 || lowered > 10, "it takes %d homes, and %d if called afresh", lowered, afresh)
 	if lowered > 18+4 {
@@ -186,6 +194,7 @@ func TestAnAskThatIsLoweredJustAfterAMassRebootStillKeepsTooManyHomes(t *testing
 }
 
 func TestACutThatIsPutOffGetsWhatACancelAndACallWould(t *testing.T) {
+	t.Parallel()
 	var got [2]float64
 	for i := range got {
 		r := newOneFeeder(t, 2)
@@ -203,6 +212,7 @@ func TestACutThatIsPutOffGetsWhatACancelAndACallWould(t *testing.T) {
 }
 
 func TestACallInsideAnotherNamesTheProgrammeThatRefusesIt(t *testing.T) {
+	t.Parallel()
 	r := newOneFeeder(t, 1)
 	r.allowOneEvent()
 	r.admit(1, 5, 120, 500)
@@ -213,6 +223,7 @@ func TestACallInsideAnotherNamesTheProgrammeThatRefusesIt(t *testing.T) {
 }
 
 func TestAnEventThatIsConfirmedInItsCutCountsOnce(t *testing.T) {
+	t.Parallel()
 	r := newOneFeeder(t, 1)
 	r.allowOneEvent()
 	old := r.admit(1, 5, 120, 3000)
@@ -228,6 +239,7 @@ func TestAnEventThatIsConfirmedInItsCutCountsOnce(t *testing.T) {
 }
 
 func TestAnOverrideTakesNothingFromACutThatBeginsAfterItsEnd(t *testing.T) {
+	t.Parallel()
 	for _, ahead := range []protocol.Minute{18 * 60, 68 * 60} {
 		var got [2]float64
 		for i := range got {
@@ -249,6 +261,7 @@ func TestAnOverrideTakesNothingFromACutThatBeginsAfterItsEnd(t *testing.T) {
 }
 
 func TestAnEventThatLosesItsHomesToALoweredLimitSaysSo(t *testing.T) {
+	t.Parallel()
 	r := newOneFeeder(t, 1)
 	r.admit(1, 30*60, 60, 3000)
 	r.admit(2, 54*60, 60, 3000)
@@ -260,6 +273,7 @@ func TestAnEventThatLosesItsHomesToALoweredLimitSaysSo(t *testing.T) {
 }
 
 func TestLimitsThatAreSetWeeksAfterAnEventCountIt(t *testing.T) {
+	t.Parallel()
 	r := newOneFeeder(t, 1)
 	r.admit(1, 5, 20, 3000)
 	r.run(30)
@@ -273,6 +287,7 @@ func TestLimitsThatAreSetWeeksAfterAnEventCountIt(t *testing.T) {
 
 func TestAnEventOnOneTransformerInsideAWiderOneIsReportedInFull(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, named := range []protocol.EventID{1, 2} {
 		r := newOneFeeder(t, 8)
 		for id := protocol.EventID(1); id <= 2; id++ {
@@ -293,6 +308,7 @@ func TestAnEventOnOneTransformerInsideAWiderOneIsReportedInFull(t *testing.T) {
 }
 
 func TestASmallAskOfOneTransformerTakesFewOfItsHomes(t *testing.T) {
+	t.Parallel()
 	r := newOneFeeder(t, 3)
 	r.admit(1, 60, 60, 100, naming("t0"))
 	if r.run(90); r.state.Event(1).Planned.Len() > 10 {
@@ -302,6 +318,7 @@ func TestASmallAskOfOneTransformerTakesFewOfItsHomes(t *testing.T) {
 
 func TestHomesAtTheirLimitRecoverThroughAnEventThatSparesThem(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	var drawn [2]float64
 	for i := range drawn {
 		r := newOneFeeder(t, 6)
@@ -320,6 +337,7 @@ func TestHomesAtTheirLimitRecoverThroughAnEventThatSparesThem(t *testing.T) {
 }
 
 func TestAnUnenrolledHomeIsBookedForNoLaterEvent(t *testing.T) {
+	t.Parallel()
 	r := newOneFeeder(t, 1)
 	r.allowOneEvent()
 	r.admit(1, 30*60, 60, 3000)
@@ -331,6 +349,7 @@ func TestAnUnenrolledHomeIsBookedForNoLaterEvent(t *testing.T) {
 
 func TestWhatSharedHomesMakeUpIsReportedForTheEventThatNeedsIt(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newOneFeeder(t, 6)
 	r.allowEvents(2)
 	r.admit(1, 5, 60, 3000, naming("t0", "t1"))
@@ -349,6 +368,7 @@ func TestWhatSharedHomesMakeUpIsReportedForTheEventThatNeedsIt(t *testing.T) {
 
 func TestACallThatNoHomeMayServeIsRefused(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newOneFeeder(t, 3)
 	r.each(r.upgrade)
 	r.allowEvents(2)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestASectionWithNothingForAShapesFirstStepDoesNotPutOffItsStart(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	order := r.order(1)
 	order.Shape = commitment.Flat(order.Cut(), shard.WholeStep)

@@ -104,6 +104,7 @@ func (r *rig) drawnBy(from, until protocol.Minute) (quarters []protocol.Watts) {
 
 func TestCancelInAFreezeLeavesAnOverlappingPromiseWhole(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, c := range []struct {
 		standing, cancelled protocol.Watts
 		batteries           int

@@ -7,6 +7,7 @@ import (
 )
 
 func TestAHomeThatChangesFeederIsNotPromisedAgain(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 2, 20)
 	order := r.order(1)
 	order.Start, order.End, order.AskPerHome = r.minute(60), r.minute(120), 3000

@@ -19,6 +19,7 @@ func (r *rig) alarmSays(code string) string {
 }
 
 func TestALoadIsUnknownOnceNothingIsHeard(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 4)
 	check := func(want schema.LoadSource, unheard int) {
 		t.Helper()
@@ -36,6 +37,7 @@ func TestALoadIsUnknownOnceNothingIsHeard(t *testing.T) {
 }
 
 func TestAnOverdueChangeNamesItsHomes(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 8)
 	r.setLimit(60_000)
 	r.call(1)
@@ -55,6 +57,7 @@ func TestAnOverdueChangeNamesItsHomes(t *testing.T) {
 }
 
 func TestAnOverloadAlarmSaysWhyItLastsUnderTheLimit(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 1)
 	r.homes[0].offAtUnit = true
 	r.setLimit(20_000)

@@ -23,6 +23,7 @@ func (r *rig) standIn() {
 }
 
 func TestAStandInSavesOnlySoundFeedersWhoseMembersAreUnchanged(t *testing.T) {
+	t.Parallel()
 	refeed := func(transformer int, feeder string) func(*twoShards) {
 		return func(c *twoShards) {
 			row := c.state.Transformers[transformer].Transformer
@@ -41,6 +42,7 @@ func TestAStandInSavesOnlySoundFeedersWhoseMembersAreUnchanged(t *testing.T) {
 		"a home to a sound feeder":        {func(c *twoShards) { c.change(c.update(c.homes[0], "t1")) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := &twoShards{rig: newRig(t, 3, 2), version: 100}
 			c.run(5)
 			before := map[string]record.Chain{}
@@ -69,6 +71,7 @@ func TestAStandInSavesOnlySoundFeedersWhoseMembersAreUnchanged(t *testing.T) {
 }
 
 func TestAStandInIsKnownToMismeasureACut(t *testing.T) {
+	t.Parallel()
 	pay := func(takeOver func(*rig)) (paid, held float64) {
 		r := newRig(t, 1, 5)
 		r.run(180)

@@ -11,6 +11,7 @@ import (
 // A new owner ends turns that are no longer needed, as it would those of an ended order.
 func TestANewOwnerRaisesNoNotInForceUnderAnOrderThatStands(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, less := range []protocol.Watts{0, carStreetOther / 2, carStreetOther} {
 		t.Run(fmt.Sprint(less), func(t *testing.T) {
 			t.Parallel()

@@ -14,6 +14,7 @@ import (
 
 func TestAHeaterThatHadStoppedBeforeTheCutIsNotPaid(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, minutesBefore := range []int{5, 60, 180} {
 		t.Run(fmt.Sprint(minutesBefore), func(t *testing.T) {
 			t.Parallel()
@@ -46,6 +47,7 @@ func TestAHeaterThatHadStoppedBeforeTheCutIsNotPaid(t *testing.T) {
 
 func TestHeatersThatAreSwitchedOffInACutLeaveTheirTurnsToNeighbours(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for name, c := range map[string]struct {
 		before, within int
 		highest        protocol.Watts
@@ -99,6 +101,7 @@ func TestHeatersThatAreSwitchedOffInACutLeaveTheirTurnsToNeighbours(t *testing.T
 
 func TestAStoppedHeaterIsLetGoAndNotPaidWhereTurnsAreScarce(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, limit := range []protocol.Watts{65_000, 68_000, 72_000} {
 		for _, ranBefore := range []int{0, 30, 6 * 60} {
 			t.Run(fmt.Sprint(limit, " W, after ", ranBefore), func(t *testing.T) {

@@ -34,6 +34,7 @@ func (r *rig) credit(h *home) float64 {
 
 func TestAStoppedHeaterIsNotPaidForMinutesThatWentUnseen(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for name, mishap := range map[string]func(*rig, []*home){
 		"a failover": func(r *rig, _ []*home) { r.failOver() },
 		"silence": func(r *rig, stopped []*home) {
@@ -71,6 +72,7 @@ func TestAStoppedHeaterIsNotPaidForMinutesThatWentUnseen(t *testing.T) {
 
 func TestAHeaterThatRanUntilItWasHeldKeepsItsCredit(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for name, mishap := range map[string]func(*rig){"no mishap": func(*rig) {}, "a failover": (*rig).failOver} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -100,6 +102,7 @@ func TestAHeaterThatRanUntilItWasHeldKeepsItsCredit(t *testing.T) {
 
 func TestAFailoverDoesNotLoseAStopThatCameJustBeforeTheCut(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for sinceSave := 0; sinceSave < 15; sinceSave += 3 {
 		t.Run(fmt.Sprint(sinceSave), func(t *testing.T) {
 			t.Parallel()

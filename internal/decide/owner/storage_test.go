@@ -8,6 +8,7 @@ import (
 )
 
 func TestADeviceWhoseStorageHasFailedIsNamedAndNotCountedOn(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.call(1)
 	r.run(20)

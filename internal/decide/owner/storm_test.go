@@ -28,6 +28,7 @@ func newStormStreet(t *testing.T, backup protocol.WattHours, fillsAt protocol.Wa
 
 func TestFillingForAStormNeitherAddsToACutNorTakesFromIt(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, fillsAt := range []protocol.Watts{3000, 1000, 0} {
 		for _, c := range []struct {
 			after    int
@@ -66,6 +67,7 @@ func TestFillingForAStormNeitherAddsToACutNorTakesFromIt(t *testing.T) {
 }
 
 func TestABatteryThatIsHeldAsItFillsIsCreditedAtItsOwnPace(t *testing.T) {
+	t.Parallel()
 	reported := func(fillsAt protocol.Watts) float64 {
 		r := newRig(t, 1, 20)
 		r.addBatteries(r.homes[:10])
@@ -86,6 +88,7 @@ func TestABatteryThatIsHeldAsItFillsIsCreditedAtItsOwnPace(t *testing.T) {
 }
 
 func TestNoHeaterIsFreedForFillingThatIsOnlyPutOff(t *testing.T) {
+	t.Parallel()
 	// heating returns the heaters' mean kW in the quarter of an hour after the backup charge is lowered again.
 	heating := func(fillsAt protocol.Watts) (kW float64) {
 		r := newRig(t, 1, 20)

@@ -19,6 +19,7 @@ func (r *rig) limitSupply(limit protocol.Watts) {
 
 func TestABatteryIsPromisedOnlyWhatItsOwnerLetsItSupply(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	type outcome struct{ promised, reported float64 }
 	play := func(t *testing.T, spec device.BatterySpec, before, during func(*rig)) outcome {
 		r := newRig(t, 1, 20)

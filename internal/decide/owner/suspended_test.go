@@ -23,6 +23,7 @@ func (r *rig) suspendWhole(orders ...shard.Order) {
 // These streets have no room to free every home at once, but have room for turns.
 func TestASuspensionReachesWarmHomesThatAreWellIntoTheCut(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, limit := range []protocol.Watts{66_000, 72_000, 80_000} {
 		for _, into := range []int{20, 50} {
 			t.Run(fmt.Sprint(limit, " ", into), func(t *testing.T) {
@@ -48,6 +49,7 @@ func TestASuspensionReachesWarmHomesThatAreWellIntoTheCut(t *testing.T) {
 
 // The homes return in the first cut, when no whole withdrawal fits, and the plan that has the second cut is not being sent.
 func TestAPlanThatIsHeldBackIsRuledOutThoughNoWithdrawalFits(t *testing.T) {
+	t.Parallel()
 	for _, limit := range []protocol.Watts{66_000, 70_000, 80_000} {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,7 @@ import (
 // A neighbour under no plan draws its whole rating, not its mean, for as long as its thermostat calls.
 func TestReleasesLeaveRoomForAFreeThermostatToRun(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for limit := protocol.Watts(66_000); limit < 69_000; limit += 1000 {
 		r, order := newStreet(t, limit)
 		r.edit(r.homes[0], func(row *grid.Home) { row.Medical = true })

@@ -62,6 +62,7 @@ func (r *rig) expectRemoved(h *home, since protocol.Minute) {
 }
 
 func TestATimedHoldThatWouldPassATightenedFloorIsRemovedAtOnce(t *testing.T) {
+	t.Parallel()
 	r := newHeldStreet(t, 2)
 	since := r.minute(0)
 	r.edit(r.homes[0], func(row *grid.Home) { row.FloorBelow = 100 })
@@ -81,6 +82,7 @@ func (r *rig) optOut(homes ...*home) {
 }
 
 func TestAnOptOutEndsATimedHoldThoughLaterRestartsAreAtRisk(t *testing.T) {
+	t.Parallel()
 	r := newHeldStreet(t, 1)
 	since := r.minute(0)
 	r.optOut(r.homes[0])
@@ -90,6 +92,7 @@ func TestAnOptOutEndsATimedHoldThoughLaterRestartsAreAtRisk(t *testing.T) {
 }
 
 func TestOptOutsEndTimedHoldsOnlyAsThereIsRoomToCatchUp(t *testing.T) {
+	t.Parallel()
 	r := newHeldStreet(t, 10)
 	r.optOut(r.homes...)
 	r.run(25)
@@ -111,6 +114,7 @@ func (r *rig) peakOver(minutes int) (peak protocol.Watts) {
 }
 
 func TestOptOutsFromLongTimedHoldsWaitUntilEarlierOnesHaveCaughtUp(t *testing.T) {
+	t.Parallel()
 	r := newHeldStreet(t, 10)
 	r.run(60)
 	r.optOut(r.homes...)
@@ -121,6 +125,7 @@ func TestOptOutsFromLongTimedHoldsWaitUntilEarlierOnesHaveCaughtUp(t *testing.T)
 }
 
 func TestAReleaseCannotTakeTheRoomOfTimedRestarts(t *testing.T) {
+	t.Parallel()
 	r := newHeldStreet(t, 6)
 	const limit, other = 42_000, 15_000 // with no meter, that much other load is guessed
 	r.setLimit(limit)
@@ -142,6 +147,7 @@ func TestAReleaseCannotTakeTheRoomOfTimedRestarts(t *testing.T) {
 }
 
 func TestAnOverrideFreesTheHomesOtherTimedThermostatThoughLaterRestartsAreAtRisk(t *testing.T) {
+	t.Parallel()
 	r := newHeldStreet(t, 2, func(fleet *grid.Fleet) { fleet.Devices[1].Home = fleet.Devices[0].Home })
 	since := r.minute(0)
 	r.homes[0].heater.Override(r.timer(), 0)
@@ -151,6 +157,7 @@ func TestAnOverrideFreesTheHomesOtherTimedThermostatThoughLaterRestartsAreAtRisk
 }
 
 func TestAnOverrideFreesTheHomesOtherTimedThermostatWhateverRoomThereIs(t *testing.T) {
+	t.Parallel()
 	r := newHeldStreet(t, 10, func(fleet *grid.Fleet) {
 		for i := 0; i < 8; i += 2 {
 			fleet.Devices[i+1].Home = fleet.Devices[i].Home
@@ -172,6 +179,7 @@ func TestAnOverrideFreesTheHomesOtherTimedThermostatWhateverRoomThereIs(t *testi
 }
 
 func TestABridgeThatIsBehindOrAsksTheTimeIsToldWhatWasAcknowledged(t *testing.T) {
+	t.Parallel()
 	r := newHeldStreet(t, 1)
 	h := r.homes[0]
 	held, hold := h.heater.Held(), h.heater.Plan().Hold
@@ -187,6 +195,7 @@ func TestABridgeThatIsBehindOrAsksTheTimeIsToldWhatWasAcknowledged(t *testing.T)
 }
 
 func TestATimedThermostatThatANewOwnerHasNotHeardIsBookedNoCaps(t *testing.T) {
+	t.Parallel()
 	for _, newOwner := range []bool{false, true} {
 		r := newSilentRig(t, 1, 10)
 		timed := r.homes[0]
@@ -208,6 +217,7 @@ func TestATimedThermostatThatANewOwnerHasNotHeardIsBookedNoCaps(t *testing.T) {
 }
 
 func TestATimedHoldIsIssuedOnlyToAThermostatThatTakesThem(t *testing.T) {
+	t.Parallel()
 	for _, abilities := range []protocol.Abilities{0, protocol.AllAbilities, protocol.Timed} {
 		r := newSilentRig(t, 1, 1)
 		r.homes[0].misreport = func(report *protocol.Report) { report.Abilities = abilities }

@@ -3,6 +3,7 @@ package owner_test
 import "testing"
 
 func TestAReleasedHomeIsNoLongerTouchedByItsCut(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 8)
 	r.run(60)
 	r.admit(1, 10, 120, 1000)

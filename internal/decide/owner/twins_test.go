@@ -43,6 +43,7 @@ func twinnedRig(t *testing.T, oneMeter, coarse bool) *rig {
 
 func TestHeatPumpsThatMayHaveAMeterEachAreHeldForTheDifference(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, c := range []struct{ oneMeter, coarse bool }{{false, false}, {true, false}, {false, true}} {
 		r := twinnedRig(t, c.oneMeter, c.coarse)
 		r.run(16 * 60)

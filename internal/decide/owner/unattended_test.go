@@ -65,6 +65,7 @@ func newMeteredStreet(t *testing.T, limit protocol.Watts, length protocol.Minute
 
 func TestDeratingInAFreezeTakesNoHomeToItsFloor(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, limit := range []protocol.Watts{54_000, 58_000, 64_000} {
 		for _, ended := range []bool{false, true} {
 			t.Run(fmt.Sprint(limit, " ", ended), func(t *testing.T) {
@@ -91,6 +92,7 @@ func TestDeratingInAFreezeTakesNoHomeToItsFloor(t *testing.T) {
 
 func TestReleasesFitBesideRisenLoadInAFreeze(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const risen = 35_000
 	r := newMeteredStreet(t, 70_000, 120)
 	r.metered(70, usualOther)
@@ -118,6 +120,7 @@ func afterOverridesInAFreeze(t *testing.T, limit protocol.Watts, after, override
 
 func TestNeighboursMakeRoomForOverridesInAFreeze(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for limit, counts := range map[protocol.Watts][]int{60_000: {4, 8}, 62_000: {4, 8}, 66_000: {4, 8, 12}, 70_000: {4, 8, 12}} {
 		for _, overrides := range counts {
 			t.Run(fmt.Sprint(limit, " ", overrides), func(t *testing.T) {
@@ -134,6 +137,7 @@ func TestNeighboursMakeRoomForOverridesInAFreeze(t *testing.T) {
 
 func TestReleaseBeforeTheStartTakesNoNeighbourToItsFloor(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, limit := range []protocol.Watts{60_000, 66_000} {
 		for _, name := range []string{"healthy", "frozen"} {
 			t.Run(fmt.Sprint(name, " ", limit), func(t *testing.T) {
@@ -155,6 +159,7 @@ func TestReleaseBeforeTheStartTakesNoNeighbourToItsFloor(t *testing.T) {
 }
 
 func TestFreezeAfterARestoreEndsNoPlanOfALostEventEarly(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.run(120)
 	backup := roundTrip(t, r.state)
@@ -174,6 +179,7 @@ func TestFreezeAfterARestoreEndsNoPlanOfALostEventEarly(t *testing.T) {
 
 func TestPassingSurgeInAFreezeTakesNoHomeToItsFloor(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, limit := range []protocol.Watts{66_000, 72_000} {
 		for _, surge := range []protocol.Watts{14_000, 22_000, 35_000} {
 			for _, minutes := range []int{30, 90, 240} {
@@ -193,6 +199,7 @@ func TestPassingSurgeInAFreezeTakesNoHomeToItsFloor(t *testing.T) {
 }
 
 func TestOverriddenHomesTurnsAreNotOutstandingAfterADerating(t *testing.T) {
+	t.Parallel()
 	r := newMeteredStreet(t, 80_000, 120)
 	r.metered(140, usualOther)
 	r.freeze()
@@ -206,6 +213,7 @@ func TestOverriddenHomesTurnsAreNotOutstandingAfterADerating(t *testing.T) {
 // A slot that waits for room must not have neighbours give up turns that the next wave gives back.
 func TestWavesComeToRestWhileARestartSlotWaits(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for limit := protocol.Watts(69_000); limit <= 77_000; limit += 1000 {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) {
 			t.Parallel()
@@ -233,6 +241,7 @@ func TestWavesComeToRestWhileARestartSlotWaits(t *testing.T) {
 
 func TestTurnsLostInAFreezeAreGivenBackBeforeALaterCut(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, limit := range []protocol.Watts{66_000, 70_000, 76_000} {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) {
 			t.Parallel()
@@ -263,6 +272,7 @@ func TestTurnsLostInAFreezeAreGivenBackBeforeALaterCut(t *testing.T) {
 
 func TestOverridersAtRestLeaveTheirRoomToNeighboursInAFreeze(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r := newMeteredStreet(t, 62_000, 120)
 	r.metered(140, usualOther)
 	r.freeze()
@@ -277,6 +287,7 @@ func TestOverridersAtRestLeaveTheirRoomToNeighboursInAFreeze(t *testing.T) {
 
 func TestWarmHomesGiveUpTurnsToColdOnesAfterACancelInAFreeze(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for limit := protocol.Watts(74_000); limit <= 98_000; limit += 4000 {
 		for _, silent := range []int{1, 3, 5} {
 			t.Run(fmt.Sprint(limit, " ", silent), func(t *testing.T) {
@@ -345,6 +356,7 @@ func floorsAfterDerating(t *testing.T, limit protocol.Watts, after int) int {
 
 func TestDeratingToJustAboveTheNormalDrawInAFreezeTakesNoHomeToItsFloor(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, limit := range []protocol.Watts{48_000, 49_000, 50_000, 54_000} {
 		for _, after := range []int{10, 70, 140} {
 			t.Run(fmt.Sprint(limit, " ", after), func(t *testing.T) {
@@ -358,6 +370,7 @@ func TestDeratingToJustAboveTheNormalDrawInAFreezeTakesNoHomeToItsFloor(t *testi
 }
 
 func TestAMeterThatReadsLowInAFreezeEarnsNoRoom(t *testing.T) {
+	t.Parallel()
 	r := newMeteredStreet(t, 62_000, 120)
 	r.metered(30, usualOther)
 	r.freeze()

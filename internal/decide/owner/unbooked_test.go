@@ -42,6 +42,7 @@ func newRestoredStreet(t *testing.T, limit protocol.Watts, plansComeBack bool) *
 }
 
 func TestPlansThatComeBackAfterARestoreAreAtRiskOnlyIfTheyDoNotFit(t *testing.T) {
+	t.Parallel()
 	r := newRestoredStreet(t, 150_000, true)
 	if r.alarmed("at_risk", "t0") {
 		t.Error("the alarm is raised on a roomy transformer")
@@ -54,6 +55,7 @@ func TestPlansThatComeBackAfterARestoreAreAtRiskOnlyIfTheyDoNotFit(t *testing.T)
 }
 
 func TestReleasesBesideLostPlansAreCheckedAgainstAForecast(t *testing.T) {
+	t.Parallel()
 	r := newRestoredStreet(t, 72_000, false)
 	r.releaseAll()
 	if released := len(r.homes) - r.armed(); released > 14 {
@@ -62,6 +64,7 @@ func TestReleasesBesideLostPlansAreCheckedAgainstAForecast(t *testing.T) {
 }
 
 func TestDeratingTakesBackTurnsThatCameWithMovedHomes(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.run(120)
 	r.admit(1, 5, 120, 1500, onElm)
@@ -100,6 +103,7 @@ func (r *rig) restoreAndSuspend(order shard.Order) {
 
 func TestARestoreInPreheatingOverloadsNoTransformer(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for limit := protocol.Watts(60_800); limit < 70_000; limit += 2000 {
 		for _, before := range []int{15, 25, 35} {
 			r := newRig(t, 1, 20)
@@ -131,6 +135,7 @@ func heldBesideSilent(t *testing.T, silent int) (notices []protocol.Minute) {
 
 func TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for silent := 3; silent <= 6; silent++ {
 		if notices := heldBesideSilent(t, silent); len(notices) > 0 {
 			t.Errorf("beside %d silent homes, some are held off after %v minutes' notice", silent, notices)
@@ -140,6 +145,7 @@ func TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes(t *testing.T) {
 
 func TestSuspendedEventStillCutsHomesBesideManySilentOnes(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	r, order := newSuspendedStreet(t, 10, 200)
 	r.run(int(order.Start - r.minute(0)))
 	held := slices.ContainsFunc(r.homes[10:], func(h *home) bool { return h.heldOff(order.Start, order.End) > 60 })
@@ -151,6 +157,7 @@ func TestSuspendedEventStillCutsHomesBesideManySilentOnes(t *testing.T) {
 
 func TestBesideManySilentHomesASuspendedEventStillHoldsSomeThatHaveRoom(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const silent, normal, known = 10, 1360, 3
 	r, order := newSuspendedStreet(t, silent, 200)
 	r.run(int(order.Start - r.minute(0)))
@@ -166,6 +173,7 @@ func TestBesideManySilentHomesASuspendedEventStillHoldsSomeThatHaveRoom(t *testi
 // Lost plans could give every silent home a turn at once, so only what that leaves can be given back.
 func TestASuspendedCutThatCannotGoRaisesAnAlarmInTimeAndChillsNobody(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	const silent = 10
 	r, order := newSuspendedStreet(t, silent, 200)
 	if r.run(2); !r.alarmed("not_in_force", "t0") {
@@ -181,6 +189,7 @@ func TestASuspendedCutThatCannotGoRaisesAnAlarmInTimeAndChillsNobody(t *testing.
 // Released homes come back together four or five hours later, when the turns of lost plans are at their height.
 func TestReleasesLeaveRoomForTheLaterTurnsOfLostPlans(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for _, limit := range []protocol.Watts{62_000, 66_000, 70_000, 78_000, 86_000, 96_000} {
 		for _, wait := range []int{0, 25, 60} {
 			peak := func(release bool) (peak protocol.Watts, released int) {

@@ -15,6 +15,7 @@ func (c *twoShards) wantMeasured(h *home, drawn float64) {
 }
 
 func TestAHomeThatLeavesAsItsShardRestartsIsMeasuredOnce(t *testing.T) {
+	t.Parallel()
 	c := newTwoShards(t)
 	c.runUntil(c.order.Start + 20)
 	cutOff(c.all, true)
@@ -28,6 +29,7 @@ func TestAHomeThatLeavesAsItsShardRestartsIsMeasuredOnce(t *testing.T) {
 }
 
 func TestADeviceThatIsAddedInACutCountsFromItsFirstReport(t *testing.T) {
+	t.Parallel()
 	c := newTwoShards(t)
 	c.runUntil(c.order.Start + 20)
 	h := c.all[0]

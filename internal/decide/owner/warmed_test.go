@@ -8,6 +8,7 @@ import (
 )
 
 func TestAnAmendedEventsHomesAreStillPreheated(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.run(120)
 	order := r.admit(1, 180, 120, 1500)

@@ -3,6 +3,7 @@ package owner_test
 import "testing"
 
 func TestAnOverrideAtTheThermostatFreesTheHomesOtherDevices(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, 20)
 	r.addBatteries(r.homes[:4])
 	r.metered(120, streetOther)

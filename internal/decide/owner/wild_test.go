@@ -123,6 +123,7 @@ func (r *rig) readEverything(event protocol.EventID) {
 
 func TestNonsenseFromDevicesAndMetersStopsNoShard(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for seed := range uint64(*wildSeeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
