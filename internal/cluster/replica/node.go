@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/peer"
 	"northmere.example/rebound/internal/cluster/replica/store"
@@ -141,14 +142,17 @@ func (n *Node) convertDisk() (*store.Identity, error) {
 	return n.disk.Identity()
 }
 
-// RaiseVersion makes releases of an earlier format refuse this server's disk.
+// RaiseVersion makes releases of an earlier format refuse this server's disk, and then lets it hold what they could not use.
 func (n *Node) RaiseVersion(to int64) error {
 	release, err := n.keepOpen()
 	if err != nil {
 		return err
 	}
 	defer release()
-	return n.disk.RaiseVersion(to)
+	if err := n.disk.RaiseVersion(to); err != nil || to < int64(wire.Format8) {
+		return err
+	}
+	return n.database.AllowBlobs()
 }
 
 func (n *Node) startCore(identity store.Identity) (*core.Core, error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -18,6 +19,8 @@ type Pebble struct {
 	db    *pebble.DB
 	chain chain
 	mark  mark
+	// failed is told of the damage that a scan meets. Pebble itself reports none in a blob file.
+	failed func(error)
 }
 
 // OpenPebble opens or creates the database in dir. One with anything missing is refused, and left as it is.
@@ -40,7 +43,7 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger, failed func(error)) (*P
 	if err != nil {
 		return nil, classifyOpening(err)
 	}
-	p := &Pebble{db: db}
+	p := &Pebble{db: db, failed: failed}
 	if err = p.verify(); err == nil {
 		err = p.mark.open(fs, dir, p.chain.length())
 	}
@@ -56,8 +59,8 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger, failed func(error)) (*P
 }
 
 func pebbleOptions(fs vfs.FS, log *slog.Logger, failed func(error)) *pebble.Options {
-	return &pebble.Options{
-		FS:     fs,
+	options := &pebble.Options{
+		FS:     checkingBlobs{fs},
 		Logger: pebbleLogger{log},
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			failed(fmt.Errorf("%w: in %s", ErrDamaged, info.Path))
@@ -71,11 +74,27 @@ func pebbleOptions(fs vfs.FS, log *slog.Logger, failed func(error)) *pebble.Opti
 		L0StopWritesThreshold:       1000,
 		// Most of what is written is log entries and checkpoints, which are soon dropped. With a dozen
 		// flushes between compactions, and one level below them, few are copied before that.
-		L0CompactionThreshold: 24,
-		LBaseMaxBytes:         1 << 30,
+		L0CompactionThreshold:     24,
+		L0CompactionFileThreshold: 2000, // a flush makes dozens of files, so the usual 500 would come first
+		LBaseMaxBytes:             1 << 30,
 
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{markBlocks},
 	}
+	SetLayout(options)
+	return options
+}
+
+// SetLayout has a database pack its files as a server's does.
+func SetLayout(options *pebble.Options) {
+	separateValues(options)
+	// Each booking of a transformer repeats much of the last, so a block should hold several.
+	for level := range options.Levels {
+		options.Levels[level].BlockSize = 32 << 10
+	}
+	// What reaches the last level stays, and is worth a slower compression.
+	tight := *block.BalancedCompression
+	tight.AdaptiveReductionCutoffPercent = 0
+	options.Levels[len(options.Levels)-1].Compression = func() *block.CompressionProfile { return &tight }
 }
 
 // verify refuses a history with a hole in it.
@@ -111,7 +130,7 @@ func (p *Pebble) Close() error { return errors.Join(p.db.Close(), p.mark.close()
 func (p *Pebble) NewBatch() Batch { return &pebbleBatch{owner: p, batch: p.db.NewBatch()} }
 
 // View implements KV.
-func (p *Pebble) View() View { return pebbleView{p.db.NewSnapshot()} }
+func (p *Pebble) View() View { return pebbleView{p.db.NewSnapshot(), p.failed} }
 
 type pebbleBatch struct {
 	owner *Pebble
@@ -143,7 +162,10 @@ func (b *pebbleBatch) Commit(sync bool) error {
 	return b.owner.mark.raise(links)
 }
 
-type pebbleView struct{ snapshot *pebble.Snapshot }
+type pebbleView struct {
+	snapshot *pebble.Snapshot
+	failed   func(error)
+}
 
 func (v pebbleView) Scan(from, until []byte, visit func(key, value []byte) bool) error {
 	iterator, err := v.snapshot.NewIter(within(from, until))
@@ -155,7 +177,10 @@ func (v pebbleView) Scan(from, until []byte, visit func(key, value []byte) bool)
 			break
 		}
 	}
-	return classify(iterator.Close()) // reports any error met on the way
+	if err = classify(iterator.Close()); errors.Is(err, ErrDamaged) { // closing reports any error met on the way
+		v.failed(err)
+	}
+	return err
 }
 
 func (v pebbleView) Close() { v.snapshot.Close() }

@@ -114,10 +114,12 @@ func checkWhole(fs vfs.FS, dir string, options *pebble.Options) error {
 	if err != nil {
 		return classifyOpening(err)
 	}
-	view, found := pebbleView{db.NewSnapshot()}, new(chain)
+	view, found := pebbleView{db.NewSnapshot(), func(error) {}}, new(chain)
 	if err = found.verify(view); err == nil && found.next < synced {
 		err = fmt.Errorf("%w: the last %d writes that were synced are gone; a file is missing, shortened or has a bad checksum", ErrDamaged, synced-found.next)
 	}
-	view.Close()
+	if view.Close(); err == nil {
+		err = checkBlobs(fs, dir, db)
+	}
 	return errors.Join(err, db.Close())
 }
