@@ -18,18 +18,31 @@ const (
 	largeHeap = 512 << 20
 )
 
-// halfWay reports whether a large heap has used half of the room that it had after the last collection.
-func (h heap) halfWay(collected heap) bool {
-	return h.live >= largeHeap && h.goal > h.live && h.allocated-collected.allocated > (h.goal-h.live)/2
+// A worker is short of processors in a call, and a server of memory. So a server's collections are begun in time to end half way.
+type halfWayAt bool
+
+const (
+	collectionsStart halfWayAt = false
+	collectionsEnd   halfWayAt = true
+)
+
+// due reports whether a large heap has used half of the room that it had after the last collection, or will have once
+// it has allocated some more. It must have used a quarter, so that a busy server has its processors between collections.
+func (h heap) due(collected heap, more uint64) bool {
+	used, room := h.allocated-collected.allocated, h.goal-h.live
+	return h.live >= largeHeap && h.goal > h.live && used+more > room/2 && used > room/4
 }
 
-func keepAhead(ctx context.Context) {
+func keepAhead(ctx context.Context, at halfWayAt) {
+	var meanwhile uint64 // what the last collection saw allocated
 	for collected := readHeap(); clock.Sleep(ctx, aheadLook); {
 		if now := readHeap(); now.cycles != collected.cycles {
 			collected = now
 			spareProcessors(now.processors(sched.Cores))
-		} else if now.halfWay(collected) {
-			runtime.GC()
+		} else if now.due(collected, meanwhile) {
+			if runtime.GC(); at == collectionsEnd {
+				meanwhile = readHeap().allocated - now.allocated
+			}
 		}
 	}
 }

@@ -52,8 +52,21 @@ func TestALargeHeapIsCollectedFromHalfWayToItsGoal(t *testing.T) {
 		{allocated: 101 * gb, live: gb / 4, goal: gb / 2}:   false,
 		{allocated: 101 * gb, live: 29 * gb, goal: 28 * gb}: false, // the runtime is collecting all the time
 	} {
-		if h.halfWay(heap{allocated: 100 * gb}) != want {
+		if h.due(heap{allocated: 100 * gb}, 0) != want {
 			t.Errorf("%+v: want %t", h, want)
+		}
+	}
+}
+
+func TestACollectionThatSeesMuchAllocatedBeginsSoonerButNotAtOnce(t *testing.T) {
+	const gb = 1 << 30
+	for _, c := range []struct {
+		used, more uint64
+		want       bool
+	}{{4, 1, false}, {4, 3, true}, {2, 9, false}, {4, 9, true}} {
+		h := heap{allocated: c.used * gb, live: 12 * gb, goal: 24 * gb}
+		if h.due(heap{}, c.more*gb) != c.want {
+			t.Errorf("%+v", c)
 		}
 	}
 }
