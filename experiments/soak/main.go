@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"northmere.example/rebound/internal/cluster/replica/store"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/verify/judge"
@@ -35,7 +36,9 @@ func main() {
 	}
 	runtime.MemProfileRate = 16 << 10
 	w := world.New(must(scenario.Load(os.Args[1], scenario.Options{Scale: 1})))
-	db := must(pebble.Open(os.Args[2], &pebble.Options{ErrorIfExists: true, FormatMajorVersion: pebble.FormatTableFormatV6}))
+	options := &pebble.Options{ErrorIfExists: true, FormatMajorVersion: pebble.FormatValueSeparation}
+	store.SetLayout(options)
+	db := must(pebble.Open(os.Args[2], options))
 	defer db.Close()
 	fmt.Println("bytes a home:\nday\trecord\theap\t" + strings.Join(dispatcher, "\t"))
 	day := 1
@@ -61,7 +64,7 @@ func printDay(day int, db *pebble.DB, homes int64) {
 	for _, name := range dispatcher {
 		total, line = total+heap[name], fmt.Sprint(line, "\t", heap[name]/homes)
 	}
-	fmt.Printf("%d\t%d\t%d%s\n", day, db.Metrics().Total().TablesSize/homes, total/homes, line)
+	fmt.Printf("%d\t%d\t%d%s\n", day, (db.Metrics().Total().TablesSize+int64(db.Metrics().BlobFiles.LiveSize))/homes, total/homes, line)
 }
 
 // heapByPackage sums the live samples of the heap profile.

@@ -33,6 +33,11 @@ func TestARunningClusterIsUpgradedOneNodeAtATime(t *testing.T) {
 	u.cutting = must(u.admin.Change(u.ctx, u.cutting.ID, schema.ChangeRequest{ByMin: 60}))(t).Event
 	first, second, third, gateway := u.Servers()[0], u.Servers()[1], u.Servers()[2], u.Nodes()[3]
 	before, shift := u.kept(), u.startShift()
+	// Pebble gives its format in the name of a file.
+	storeFormat := func(server *local.Process) string {
+		return filepath.Ext(must(filepath.Glob(filepath.Join(server.StoreDir(), "marker.format-version.*")))(t)[0])
+	}
+	formerFormat := storeFormat(first)
 
 	u.replace(first, this, shift)
 	u.leadFrom(first, shift) // the others apply what this release proposes
@@ -43,6 +48,9 @@ func TestARunningClusterIsUpgradedOneNodeAtATime(t *testing.T) {
 	u.replace(third, this, shift)
 	u.eventually("an alarm says that the upgrade is unfinished", func() bool { return u.alarmed("upgrade_unfinished") })
 
+	if storeFormat(first) != formerFormat {
+		t.Error("the store's format rose before the level")
+	}
 	u.replace(first, released, shift)
 	u.replace(gateway, released, shift)
 	u.leadFrom(first, shift) // from this release's checkpoints and saved models
@@ -59,6 +67,7 @@ func TestARunningClusterIsUpgradedOneNodeAtATime(t *testing.T) {
 		u.admin = u.via(server)
 		shift.expectAll(u.admin)
 		u.expectSettledAsBefore(before)
+		u.eventually("the store's format rises", func() bool { return storeFormat(server) > formerFormat })
 		if got := must(u.admin.Cluster(u.ctx))(t).Upgrade; got.Level != int(wire.CurrentFormat) {
 			t.Errorf("%s has the upgrade at %+v", server.Name, got)
 		}

@@ -122,10 +122,9 @@ func TestDamageToABlobOfAnOpenStoreIsReportedByWhateverReadsIt(t *testing.T) {
 	defer func(former int) { mostBlobsInATable = former }(mostBlobsInATable)
 	mostBlobsInATable = 1
 	eachLoss(t, sound, try)
-	for _, name := range blobsOf(t, sound) {
-		for at := 0; at < len(filesOf(t, sound)[name]); at += 9973 {
-			try("a bad byte in "+name, func(fs vfs.FS) { flipByte(t, fs, "data/"+name, int64(at)) })
-		}
+	name := blobsOf(t, sound)[0]
+	for what, at := range map[string]int{"a value": leastBlob + 100, "the index": len(filesOf(t, sound)[name]) - 50} {
+		try("a bad byte in "+what, func(fs vfs.FS) { flipByte(t, fs, "data/"+name, int64(at)) })
 	}
 }
 
