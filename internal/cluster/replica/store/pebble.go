@@ -88,13 +88,14 @@ func pebbleOptions(fs vfs.FS, log *slog.Logger, failed func(error)) *pebble.Opti
 func SetLayout(options *pebble.Options) {
 	separateValues(options)
 	// Each booking of a transformer repeats much of the last, so a block should hold several.
-	for level := range options.Levels {
-		options.Levels[level].BlockSize = 32 << 10
-	}
-	// What reaches the last level stays, and is worth a slower compression.
+	options.Levels[0].BlockSize = 32 << 10
+	// What outlasts level 0 is nearly all the record, which stays, and is worth a slower compression.
 	tight := *block.BalancedCompression
 	tight.AdaptiveReductionCutoffPercent = 0
-	options.Levels[len(options.Levels)-1].Compression = func() *block.CompressionProfile { return &tight }
+	for level := 1; level < len(options.Levels); level++ {
+		options.Levels[level].BlockSize = 64 << 10
+		options.Levels[level].Compression = func() *block.CompressionProfile { return &tight }
+	}
 }
 
 // verify refuses a history with a hole in it.
