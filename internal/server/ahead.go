@@ -18,14 +18,6 @@ const (
 	largeHeap = 512 << 20
 )
 
-// A worker is short of processors in a call, and a server of memory. So a server's collections are begun in time to end half way.
-type halfWayAt bool
-
-const (
-	collectionsStart halfWayAt = false
-	collectionsEnd   halfWayAt = true
-)
-
 // due reports whether a large heap has used half of the room that it had after the last collection, or will have once
 // it has allocated some more. It must have used a quarter, so that a busy server has its processors between collections.
 func (h heap) due(collected heap, more uint64) bool {
@@ -33,16 +25,27 @@ func (h heap) due(collected heap, more uint64) bool {
 	return h.live >= largeHeap && h.goal > h.live && used+more > room/2 && used > room/4
 }
 
-func keepAhead(ctx context.Context, at halfWayAt) {
+// affordable reports whether the collections since an earlier reading, which is so long ago, have taken less than some cores.
+func (h heap) affordable(earlier heap, ago time.Duration, cores float64) bool {
+	return h.collecting-earlier.collecting < ago.Seconds()*cores
+}
+
+// keepAhead is for a server, which can spare a tenth of its processors to save memory. A worker's go to planning.
+func keepAhead(ctx context.Context) { collectAhead(ctx, float64(sched.Cores)/10) }
+
+// collectAhead begins each collection half way, or in time for it to end there if the last took no more than the spare cores. See journal/a-smaller-server.md.
+func collectAhead(ctx context.Context, spare float64) {
 	var meanwhile uint64 // what the last collection saw allocated
-	for collected := readHeap(); clock.Sleep(ctx, aheadLook); {
+	for collected, at := readHeap(), time.Now(); clock.Sleep(ctx, aheadLook); {
 		if now := readHeap(); now.cycles != collected.cycles {
-			collected = now
+			if !now.affordable(collected, time.Since(at), spare) {
+				meanwhile = 0
+			}
+			collected, at = now, time.Now()
 			spareProcessors(now.processors(sched.Cores))
 		} else if now.due(collected, meanwhile) {
-			if runtime.GC(); at == collectionsEnd {
-				meanwhile = readHeap().allocated - now.allocated
-			}
+			runtime.GC()
+			meanwhile = readHeap().allocated - now.allocated
 		}
 	}
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"math"
 	"testing"
+	"time"
 )
 
 func TestTheHeapIsKeptWellUnderAHardLimit(t *testing.T) {
@@ -67,6 +68,14 @@ func TestACollectionThatSeesMuchAllocatedBeginsSoonerButNotAtOnce(t *testing.T) 
 		h := heap{allocated: c.used * gb, live: 12 * gb, goal: 24 * gb}
 		if h.due(heap{}, c.more*gb) != c.want {
 			t.Errorf("%+v", c)
+		}
+	}
+}
+
+func TestCollectingSoonerIsAffordableOnlyWhileItTakesFewProcessors(t *testing.T) {
+	for seconds, want := range map[float64]bool{10: true, 37: false} {
+		if got := (heap{collecting: 100 + seconds}).affordable(heap{collecting: 100}, 24*time.Second, 0.8); got != want {
+			t.Errorf("%v core-seconds: %t", seconds, got)
 		}
 	}
 }

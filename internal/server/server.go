@@ -122,7 +122,7 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 	chores.Go(func() { b.TakeBackups(ctx) })
 	chores.Go(func() { n.followKeys(ctx, b) })
 	chores.Go(func() { keepTidy(ctx) })
-	chores.Go(func() { keepAhead(ctx, collectionsEnd) })
+	chores.Go(func() { keepAhead(ctx) })
 	chores.Go(func() { n.certificates.keepFresh(ctx) })
 	chores.Go(func() { n.finishStarting(ctx, b.Host) })
 	chores.Go(func() { b.RetirePredecessors(ctx) })

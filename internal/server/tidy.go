@@ -25,16 +25,21 @@ type heap struct {
 	allocated, held, live uint64
 	// goal is the size by which the next collection must end, and cycles counts those that have.
 	goal, cycles uint64
+	// collecting is the seconds that those have taken, of processors that had other work.
+	collecting float64
 }
 
 func readHeap() heap {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/heap/live:bytes"},
-		{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+		{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/total:cpu-seconds"}, {Name: "/cpu/classes/gc/mark/idle:cpu-seconds"},
 	}
 	metrics.Read(samples)
 	read := func(i int) uint64 { return samples[i].Value.Uint64() }
-	return heap{allocated: read(0), held: read(1) - read(2), live: read(3), goal: read(4), cycles: read(5)}
+	return heap{
+		allocated: read(0), held: read(1) - read(2), live: read(3), goal: read(4), cycles: read(5),
+		collecting: samples[6].Value.Float64() - samples[7].Value.Float64(),
+	}
 }
 
 // worthTidying reports whether a heap is calm, and holds much more than it did when it was last tidied.

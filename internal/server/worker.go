@@ -84,7 +84,7 @@ func (n *node) work(ctx context.Context, w *host.WorkerProcess) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	chores.Go(func() { keepTidy(ctx) })
-	chores.Go(func() { keepAhead(ctx, collectionsStart) })
+	chores.Go(func() { collectAhead(ctx, 0) })
 	n.log.Info("waiting for shards", "address", n.config.Peer)
 	select {
 	case <-n.revoked:
