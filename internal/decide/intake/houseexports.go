@@ -25,7 +25,7 @@ func (h *Billing) drawingOf(export *houseMeter) (drawing houseMeter) {
 		case m.exported:
 		case m.id == export.id:
 			return m
-		case m.home == export.home && (m.id == m.home || export.id == export.home):
+		case m.home == export.home && MayBeOne(m.id, export.id, m.home):
 			drawing = m
 		}
 	}

@@ -2,7 +2,6 @@ package intake
 
 import (
 	"cmp"
-	"hash/fnv"
 	"iter"
 	"math"
 	"math/bits"
@@ -62,33 +61,26 @@ type houseMeter struct {
 
 func (m houseMeter) empty() bool { return len(m.counted) == 0 && len(m.exports) == 0 }
 
-// Mark returns what stands for the id of a meter or a home.
-func Mark(id string) uint32 {
-	h := fnv.New32a()
-	h.Write([]byte(id))
-	return h.Sum32()
-}
-
 // Start returns when the first of the hours begins.
 func (h *Billing) Start() protocol.Minute { return h.until - HouseHours*60 }
 
-// MetersOf returns the most meters of what a home draws that have been read side by side since a minute.
-// So one that was replaced does not count beside its successor. A nil Billing has none.
+// MetersOf returns the most meters of what a home draws that have been in use side by side since a minute. Each is in use from its first reading
+// to its last, whatever is missing between them. So one that was replaced does not count beside its successor. A nil Billing has none.
 func (h *Billing) MetersOf(home string, since protocol.Minute) (most int) {
 	if h == nil {
 		return 0
 	}
 	mark := Mark(home)
-	var read [][]grid.Span
+	var used []grid.Span
 	for i := range h.meters {
 		if m := &h.meters[i]; m.home == mark && !m.exported && !m.left && len(m.counted) > 0 {
-			read = append(read, m.counted)
+			used = append(used, grid.Span{From: m.counted[0].From, Until: m.counted[len(m.counted)-1].Until})
 		}
 	}
-	for _, spans := range read {
-		last, beside := spans[len(spans)-1].Until-1, 0
-		for _, other := range read {
-			if last >= since && slices.ContainsFunc(other, func(s grid.Span) bool { return s.From <= last && last < s.Until }) {
+	for _, own := range used {
+		last, beside := own.Until-1, 0
+		for _, other := range used {
+			if last >= since && other.From <= last && last < other.Until {
 				beside++
 			}
 		}
@@ -125,10 +117,15 @@ func (h *Billing) reach(now protocol.Minute) {
 // meterOf returns the place of some readings' meter. One file may name it and the next only its home.
 func (h *Billing) meterOf(r *grid.HouseReadings) int {
 	given := houseMeter{id: Mark(r.Meter), home: Mark(cmp.Or(r.Home, r.Meter)), exported: r.Exported}
+	for i := range h.meters {
+		if m := &h.meters[i]; m.home == given.home && m.id != m.home && given.id != given.home {
+			m.id = Respelt(m.id, r.Meter)
+		}
+	}
 	i := slices.IndexFunc(h.meters, func(m houseMeter) bool { return m.id == given.id && m.exported == given.exported })
 	if i < 0 {
 		i = slices.IndexFunc(h.meters, func(m houseMeter) bool {
-			return m.home == given.home && m.exported == given.exported && (m.id == m.home || given.id == given.home || differsInZeros(r.Meter, m.id))
+			return m.home == given.home && m.exported == given.exported && MayBeOne(m.id, given.id, m.home)
 		})
 	}
 	if i < 0 {

@@ -1,9 +1,6 @@
 package intake
 
-import (
-	"math/bits"
-	"strings"
-)
+import "math/bits"
 
 // A sum can hold minutes that do not belong in it: those of a meter that is behind another transformer, and exports that a net
 // reading has taken off already. Where their readings were not kept, they go only when a request has all the rest of the hour.
@@ -73,15 +70,4 @@ func (h *Billing) straySizes() (left, twice [HouseHours]float32) {
 		}
 	})
 	return left, twice
-}
-
-// differsInZeros reports whether a mark is that of an id with more or fewer leading zeros, which spreadsheets drop.
-func differsInZeros(id string, mark uint32) bool {
-	const longestNumber = 24
-	for id = strings.TrimLeft(id, "0"); len(id) <= longestNumber; id = "0" + id {
-		if Mark(id) == mark {
-			return true
-		}
-	}
-	return false
 }

@@ -47,7 +47,7 @@ func (o *Owner) measured(e *shard.Event, section int32) settle.Event {
 	measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[section].Feeder, Start: e.Start, End: e.End, Admitted: narrow(peak), Promised: promised, Shed: e.Shed != ""}
 	measured.Undated, measured.Void = e.Undated, e.Void()
 	measured.Holds, measured.AskPerHome = !e.Denied, e.Asked()
-	measured.Stores = o.state.Level.Has(wire.Format8)
+	measured.Stores, measured.StandsIn = o.state.Level.Has(wire.Format8), o.sections[section].standsIn()
 	measured.Compares, measured.ActsFrom, measured.WantsMeters = e.Seed != 0, e.ActsFrom, e.Draw(section) != nil
 	if e.Shed != "" {
 		measured.Only = []string{e.Shed}

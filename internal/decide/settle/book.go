@@ -55,6 +55,9 @@ type Event struct {
 	Holds bool `wire:"720,since7"`
 	// Stores means that the cluster is at level 8. Below that an older server may read the same figures, so they are concluded by its rules.
 	Stores bool `wire:"-"`
+	// StandsIn means that the section's saved models could not be read, so that it runs on cautious ones and takes no house meters.
+	// No row becomes final then, and the time counts towards no wait.
+	StandsIn bool `wire:"-"`
 	// WantsMeters means that its total goes by house meters, so that it waits for those of all its homes.
 	WantsMeters bool `wire:"-"`
 	// Compares means that some section may have a holdout for it. ActsFrom, unless zero, is when its plans began to act.
@@ -274,7 +277,7 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 			_, a.gas = s.undrawn(a)
 		}
 		a.silence = nil
-		if absence := s.through - max(since, a.until()); absence > briefAbsence && !a.final {
+		if absence := s.through - max(since, a.until()); (absence > briefAbsence || absence > 0 && a.StandsIn) && !a.final {
 			a.missed += absence
 		}
 	}

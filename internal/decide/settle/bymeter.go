@@ -31,7 +31,10 @@ func (h *meteredHome) first(m protocol.Minute) protocol.Minute {
 }
 
 // reading returns the watt-hours of a home's meter, and of its devices, in the step that begins in minute m.
+// A cut may begin in the step in which it was called. Until the call no plan held its devices, so they are taken to have drawn their baselines.
 func (w *weighing) reading(h *meteredHome, m protocol.Minute) (meter, devices float32, known bool) {
+	a := w.account
+	beginsCut := m == h.first(a.Start)
 	for quarter := m; quarter < m+h.step(); quarter += Quarter {
 		wh, read := h.meter.at(quarter)
 		if meter += wh; !read {
@@ -40,13 +43,14 @@ func (w *weighing) reading(h *meteredHome, m protocol.Minute) (meter, devices fl
 		for _, e := range h.stays {
 			t := w.traces[e]
 			if t == nil {
-				t = e.findTrace(w.account.ID)
+				t = e.findTrace(a.ID)
 			}
 			wh, has := t.at(quarter)
-			booked := max(e.at.Minute(), w.row(e, w.account.ID).through)
-			if devices += wh; !has || quarter < e.from.Minute() || quarter+Quarter > booked {
+			r, early := w.row(e, a.ID), min(max(e.from.Minute()-quarter, 0), Quarter)
+			if !has && early < Quarter || early > 0 && !beginsCut || quarter+Quarter > max(e.at.Minute(), r.through) {
 				return 0, 0, false
 			}
+			devices += wh + r.baseline/float32(a.End-a.Start)*float32(early)/60
 		}
 	}
 	return meter, devices, true

@@ -23,7 +23,7 @@ func (b *Book) concludeDue(sheets []*sheet, held forecast.Held) {
 		for _, a := range s.accounts {
 			waited := passed - a.until() - b.missed(a.ID)
 			heard := min(a.confirmed, passed) >= a.until() || waited >= Patience
-			if !a.final && !a.Undated && heard && (waited >= MeterPatience || !s.awaitsMeters(a)) {
+			if !a.final && !a.Undated && !a.StandsIn && heard && (waited >= MeterPatience || !s.awaitsMeters(a)) {
 				b.conclude(s, a, held)
 				concluded[a.ID] = append(concluded[a.ID], a)
 			}

@@ -96,7 +96,9 @@ func (c *channel) set(m protocol.Minute, wh int16) {
 // at returns what the home drew in a quarter hour, less what it gave back. All that count what it draws must have been read.
 func (h *houseMeter) at(m protocol.Minute) (wh float32, read bool) {
 	for _, c := range h.channels {
-		netted := c.exported && slices.ContainsFunc(h.channels, func(other channel) bool { return other.net && other.mark == c.mark })
+		netted := c.exported && slices.ContainsFunc(h.channels, func(other channel) bool {
+			return other.net && intake.MayBeOne(other.mark, c.mark, intake.Mark(h.home))
+		})
 		switch counted := c.at(m); {
 		case counted == Unread && !c.exported:
 			return 0, false
@@ -110,11 +112,16 @@ func (h *houseMeter) at(m protocol.Minute) (wh float32, read bool) {
 // channelOf returns the channel of some readings. One file may name their meter and the next only its home.
 func (h *houseMeter) channelOf(r *grid.HouseReadings) *channel {
 	mark, whole := intake.Mark(r.Meter), intake.Mark(h.home)
-	i := slices.IndexFunc(h.channels, func(c channel) bool {
-		return c.exported == r.Exported && (c.mark == mark || c.mark == whole || mark == whole)
-	})
+	for i := range h.channels {
+		if c := &h.channels[i]; c.mark != whole && mark != whole {
+			c.mark = intake.Respelt(c.mark, r.Meter)
+		}
+	}
+	i := slices.IndexFunc(h.channels, func(c channel) bool { return c.exported == r.Exported && intake.MayBeOne(c.mark, mark, whole) })
 	if i < 0 {
 		i, h.channels = len(h.channels), append(h.channels, channel{mark: mark, exported: r.Exported})
+	} else if mark != whole {
+		h.channels[i].mark = mark
 	}
 	h.channels[i].net = r.Net
 	return &h.channels[i]
@@ -196,7 +203,7 @@ func (s *sheet) awaitsMeters(a *account) bool {
 			}
 		case meter.drawing() < e.houses.MetersOf(e.home, a.Start-2*protocol.Horizon):
 			return true // what has come would pass for the whole home
-		case meter.covers(max(a.Start-beside, min(e.from.Minute(), a.Start)), a.End+beside):
+		case meter.covers(max(a.Start-beside, min(e.from.Minute(), quarterOf(a.Start))), a.End+beside):
 			t.whole++
 		default:
 			t.partial++

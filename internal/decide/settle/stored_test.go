@@ -221,11 +221,15 @@ func (h *homes) readSteady(billing *intake.Billing, i int, meter string, from, u
 	for m := from; m < until; m += Quarter {
 		readings.Load = append(readings.Load, 500+protocol.Watts(m%97))
 	}
+	h.send(billing, readings)
+	sample.Houses, sample.HousesRead = billing, max(sample.HousesRead, until)
+}
+
+func (h *homes) send(billing *intake.Billing, readings grid.HouseReadings) {
 	take := func(r *grid.HouseReadings, believed iter.Seq[intake.Interval]) {
 		h.book.TakeHouseMeter("F", r, believed)
 	}
 	billing.AddAndShare(h.now, &grid.Street{Meters: []grid.HouseReadings{readings}}, intake.Site{Rating: 50_000}, new(intake.Refusals), take)
-	sample.Houses, sample.HousesRead = billing, max(sample.HousesRead, until)
 }
 
 func TestAFewOfAStreetsMetersDoNotEndTheWaitForTheRest(t *testing.T) {
