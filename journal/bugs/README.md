@@ -698,6 +698,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Homes whose devices understate their draw recovered a little late](low_watts_recovers_a_little_late.md)
 - [A lower limit on an order named no event at stake](lower_order_limit_names_no_event.md)
 - [A lower rating of booked feeders warned of nothing](lower_rating_warns_of_nothing.md)
+- [Before an upgrade was finished, a slightly lower setpoint all but ended the cut](lower_setpoint_ends_cut_in_mid_upgrade.md)
 - [Until an upgrade was finished, an extended cut's target often could not be lowered](lower_target_refused_in_mid_upgrade.md)
 - [A shortfall from a lowered limit blames the forecast](lowered_limit_blames_the_forecast.md)
 - [A lower target does nothing after a restore](lowered_target_ignored_after_restore.md)
@@ -716,10 +717,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [`GOMEMLIMIT=off` and `memory.high` were ignored](memory_settings_ignored.md)
 - [Correcting the meter's history before the devices' left the wrong loads in use](meter_corrected_first_keeps_wrong_history.md)
 - [A meter history with no devices' had every call refused](meter_history_alone_refuses_calls.md)
+- [Readings sent again without their ids' leading zeros doubled the report and pay](meter_id_without_zeros_counts_twice.md)
 - [A day's last row at 00:00 was misplaced when the clocks changed](midnight_rows_refused_at_clock_change.md)
 - [A small revision of the weather let two mild days replace all that was known of a house](mild_days_replace_a_cold_week.md)
 - [A mild derating turned heaters on in mid-cut](mild_derating_turns_heat_on_in_cut.md)
 - [A mild spell stayed in the baseline](mild_spell_stays_in_baseline.md)
+- [One delayed export had rows go final on one of a home's two meters](missed_export_ends_wait_for_second_meter.md)
 - [A store without its write-ahead log started as healthy](missing_log_starts_silently.md)
 - [A missing marker file made a start delete every table](missing_marker_erases_store.md)
 - [A gap in a home's second meter was counted as a cut](missing_second_meter_counts_as_a_cut.md)
@@ -800,6 +803,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [For a week after an outage, devices could not deny wrong clocks](old_outage_mutes_devices.md)
 - [Under a standing order, old peaks and deratings were never forgotten](old_peak_gives_room_under_protection.md)
 - [A server of the old cluster joined the restored one uninvited](old_server_joins_restored_cluster.md)
+- [Beside a worker of version 0.8, a lower target was admitted in full and given to no feeder](old_worker_drops_lowered_target.md)
 - [A worker of the last release was given shards that it could not read](old_worker_takes_shards_it_cannot_read.md)
 - [Old zone rules started a cut an hour late](old_zone_rules_cut_an_hour_late.md)
 - [Two bad temperatures picked the day to play](one_bad_temperature_picks_the_day.md)
@@ -1242,6 +1246,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After an emergency cut, a later event adds load](shed_street_and_its_section_undo_a_later_cut.md)
 - [When one emergency cut takes over from another, the answers mislead](shed_takeover_is_told_badly.md)
 - [A transformer's report of a 12-minute cut had a firm figure of 0](short_cut_transformer_report_firm_zero.md)
+- [House meters corrected no pay if a cut began in the interval in which it was called](short_notice_ignores_house_meters.md)
 - [Servers that were short of CPU passed all their shards round](short_of_cpu_herds_shards.md)
 - [A shortening erased a shortfall that still applied](shortening_erases_shortfall.md)
 - [Shortening a restored event to nothing was confirmed when it could no longer act](shortening_to_nothing_too_late_says_cancelled.md)
@@ -1310,6 +1315,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A hub that stalls loses the limit of a Fronius battery's owner](stalled_fronius_loses_owners_limit.md)
 - [A hub whose log stalls freezes, and no program exits on an error meanwhile](stalled_log_freezes_hub.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
+- [A stand-in made rows final that were waiting for house meters](stand_in_ends_wait_for_meters.md)
 - [A winter in standard time was refused, with no cause](standard_time_winter_is_refused.md)
 - [A bridge that started from a copy blamed the residents](standby_copy_blames_residents.md)
 - [Clocks that were all ahead for seven days made retention erase recent events](standing_gap_erases_record.md)

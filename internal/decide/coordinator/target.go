@@ -23,10 +23,22 @@ func Divide(move *control.Move, sections []owner.SectionRest) (control.Target, [
 		move.Postpone(sections[i].From)
 	}
 	answer, parts := divide(move, sections)
-	if move.Flat && (len(answer.Steps) > 0 || slices.ContainsFunc(parts, func(p shard.TargetPart) bool { return len(p.Steps) > 0 })) {
+	if move.Flat && !makeUpFlat(answer, parts, sections) {
 		return divide(flatten(move, sections))
 	}
 	return answer, parts
+}
+
+// makeUpFlat reports whether parts of one figure each make up an answer. They may not if some owner has told only its worst minutes.
+func makeUpFlat(answer control.Target, parts []shard.TargetPart, sections []owner.SectionRest) bool {
+	lacking, steps := answer.Admitted, len(answer.Steps)
+	for _, p := range parts {
+		lacking, steps = lacking-commitment.Watts(p.Promised), steps+len(p.Steps)
+	}
+	for _, s := range sections {
+		lacking += s.Drag
+	}
+	return answer.Admitted == 0 || steps == 0 && lacking <= 0
 }
 
 // flatten knows each section by its worst minute. One figure for each then adds to no minute, unless a raise was planned for it.

@@ -10,6 +10,7 @@ import (
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -78,7 +79,13 @@ func TestBeforeLevel8ATargetHasOneFigureForEachSection(t *testing.T) {
 		}
 		move := control.NewMove(rest, promised, asked, dice.IntN(4) == 0)
 		move.Flat = true
-		answer, parts := Divide(&move, sections)
+		told := slices.Clone(sections)
+		for i := range told {
+			if dice.IntN(3) == 0 { // its owner is of the last release
+				told[i].Promised, told[i].Steps = told[i].Steps.Lowest(rest), nil
+			}
+		}
+		answer, parts := Divide(&move, told)
 		lower := asked < promised.At(rest.From)
 		var sum commitment.Watts
 		for _, part := range parts {
@@ -91,10 +98,29 @@ func TestBeforeLevel8ATargetHasOneFigureForEachSection(t *testing.T) {
 		}
 		whole, stands := 1000*sum >= control.WholeAskPerMille*asked, answer.Decision != schema.Refused
 		lost, _ := move.Kept().Over(answer.Until(rest.Until)).Peak()
+		// These add up both halves: what is cut beyond the ask as it stands, and what one figure for each would lose.
+		var beyond, loses commitment.Watts
+		for _, m := range []protocol.Minute{rest.From, rest.Until - 1} {
+			beyond, loses = beyond+max(promised.At(m)-asked, 0), loses+max(min(promised.At(m), asked)-worst, 0)
+		}
+		if lower && move.Raised.Empty() && 1000*worst < control.WholeAskPerMille*asked && stands != (loses <= beyond) {
+			t.Fatalf("%+v of %+v got %+v", move, sections, answer)
+		}
 		switch {
 		case len(answer.Steps) > 0, sum != answer.Admitted, sum > asked, whole != (answer.Decision == schema.Admitted), !whole && answer.Reason == "",
-			lower && (!stands || sum < min(asked, worst)), !lower && stands && !whole && !move.Raised.Empty() && lost > 0:
+			lower && (!stands && loses <= beyond || stands && sum < min(asked, worst)), !lower && stands && !whole && !move.Raised.Empty() && lost > 0:
 			t.Fatalf("%+v of %+v got %+v, in parts of %v", move, sections, answer, parts)
+		}
+	}
+}
+
+func TestBeforeLevel8ALowerTargetKeepsItsMinimum(t *testing.T) {
+	sections := []owner.SectionRest{{Transformer: "a", Steps: halves(100e3, 40e3)}}
+	for minimum, want := range map[commitment.Watts]schema.Decision{40e3: schema.ScaledDown, 44e3: schema.Refused} {
+		move := control.NewMove(rest, sections[0].Steps, 45e3, false)
+		move.Flat, move.Minimum = true, minimum
+		if answer, _ := Divide(&move, sections); answer.Decision != want {
+			t.Errorf("with a minimum of %d W it got %+v", minimum, answer)
 		}
 	}
 }

@@ -181,7 +181,8 @@ func (r *Retarget) event(s *State, c *Command) (*event, error) {
 
 // Answer decides a move, given the most that the sections could promise in all of its Raised minutes.
 // No minute gets less than it has, up to the ask, and a move that lowers the present promise is not refused for lack of kW.
-// A flattened move cannot always have both. If it lowers, it is then scaled down, and if it raises, it is refused.
+// A flattened move cannot always have both. If it raises, it is then refused. If it lowers, it is scaled down,
+// unless that would break its minimum, or take the cut further from the ask than it is now. What was given up could not be had back.
 func (m *Move) Answer(most commitment.Watts) Target {
 	kept, level := m.Kept(), min(m.Asked, most)
 	// The sections have planned one level. A minute that kept more than that would spend heat which the others need.
@@ -212,6 +213,8 @@ func (m *Move) Answer(most commitment.Watts) Target {
 		t.Reason = fmt.Sprintf("It would now give %s, and not the %s that was shown. Look at the new figures, and ask again.", megawatts(t.Admitted.KW()), megawatts(*m.shownKW))
 	case 1000*least >= WholeAskPerMille*t.Asked:
 		return t
+	case loses && lowers && (least < m.Minimum || kept.Over(promised).Mean(m.Rest) > before.Over(kept).Mean(m.Rest)):
+		t.Reason = fmt.Sprintf(oneFigure+" Shorten the cut to before its weak minutes, or finish the upgrade, and ask again.", megawatts(least.KW()))
 	case loses && lowers:
 		t.Decision, t.Reason = schema.ScaledDown, fmt.Sprintf(oneFigure, megawatts(least.KW()))
 		return t
