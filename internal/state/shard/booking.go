@@ -206,7 +206,7 @@ func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
 		if a.Devices[account.Slot].UnsureUntil > a.now {
 			return errUnsure
 		}
-		if err := a.Check(nil, account, g.Plan, purpose, b.Withdrawal, a.now); err != nil {
+		if err := a.checkIn(a.spanRoom(), nil, account, g.Plan, purpose, b.Withdrawal, a.now); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
 )
@@ -140,6 +141,7 @@ type applier struct {
 	index   uint64
 	blocks  map[int32]int  // positions in result.Record.Blocks, by transformer
 	spare   []record.Entry // room for the entries of the next block
+	spans   []permit.Span  // see spanRoom
 	live    []*Event       // those that a new plan may serve, or nil until it is needed
 	rerated bool           // a known device has another nameplate
 }

@@ -107,7 +107,7 @@ func (a *applier) rebook(account *ledger.Account, plan *protocol.Plan, purpose p
 	if a.Account(account.Slot) == nil {
 		return
 	}
-	d, p := &a.Devices[account.Slot], a.Permit(account.Slot, a.now)
+	d, p := &a.Devices[account.Slot], a.permitIn(a.spanRoom(), nil, account.Slot, a.now)
 	var rebookings []Rebooking
 	for i := range p.GivenUp {
 		g := &p.GivenUp[i]

@@ -33,6 +33,19 @@ func (s *State) Supposing(order *Order) *Event {
 
 // PermitIf is Permit with one event supposed, unless that is nil.
 func (s *State) PermitIf(supposed *Event, slot grid.Slot, now protocol.Minute) permit.Permit {
+	return s.permitIn(nil, supposed, slot, now)
+}
+
+// spanRoom returns room for the spans of one permit at a time. A booking works out two for each of its plans, on every replica.
+func (a *applier) spanRoom() []permit.Span {
+	if a.spans == nil {
+		a.spans = make([]permit.Span, 0, 16)
+	}
+	return a.spans
+}
+
+// permitIn is PermitIf, with its spans in some room if they fit.
+func (s *State) permitIn(spans []permit.Span, supposed *Event, slot grid.Slot, now protocol.Minute) permit.Permit {
 	d, account := &s.Devices[slot], s.Account(slot)
 	p := permit.Permit{Exclusions: s.exclusions(slot)}
 	var room [8]*Event
@@ -57,7 +70,10 @@ func (s *State) PermitIf(supposed *Event, slot grid.Slot, now protocol.Minute) p
 		consider(supposed)
 	}
 	slices.SortStableFunc(cuts, func(a, b *Event) int { return cmp.Compare(a.Start, b.Start) })
-	p.Spans = make([]permit.Span, 0, 3*len(cuts))
+	// An order to protect has two spans, and the plans made under it a third.
+	if p.Spans = spans; spans == nil {
+		p.Spans = make([]permit.Span, 0, 3*(len(cuts)+min(len(s.Protections), 1)))
+	}
 	for _, e := range cuts {
 		p.AddCut(permit.Span{Span: e.Cut(), Event: e.Event, Booked: e.Planned.Has(slot), Emergency: e.Shed != ""})
 	}
@@ -157,6 +173,10 @@ func (e *Event) cuts() bool { return e.Stage != Refused && e.Start < e.End }
 
 // Check says why replicas would refuse a plan for a device, whatever room there is. The supposed event may be nil.
 func (s *State) Check(supposed *Event, account *ledger.Account, plan *protocol.Plan, purpose permit.Purpose, withdrawal bool, now protocol.Minute) error {
+	return s.checkIn(nil, supposed, account, plan, purpose, withdrawal, now)
+}
+
+func (s *State) checkIn(spans []permit.Span, supposed *Event, account *ledger.Account, plan *protocol.Plan, purpose permit.Purpose, withdrawal bool, now protocol.Minute) error {
 	if s.AllowedPickup(account, plan, now) != plan.Pickup {
 		return errors.New("plan has a pickup schedule that could hold an excluded home")
 	}
@@ -169,7 +189,7 @@ func (s *State) Check(supposed *Event, account *ledger.Account, plan *protocol.P
 	if !s.Level.Has(wire.Format7) {
 		return s.forbids6(account, plan, withdrawal, now)
 	}
-	p := s.PermitIf(supposed, account.Slot, now)
+	p := s.permitIn(spans, supposed, account.Slot, now)
 	return p.Check(account, plan, purpose, withdrawal, now)
 }
 

@@ -251,10 +251,10 @@ func (p *Papers) eventsOf(v protocol.Version) ([]protocol.EventID, bool) {
 func (p *Papers) serve(plan protocol.Version, events []protocol.EventID) {
 	n := len(p.Served)
 	if n > 0 && slices.Equal(p.Served[n-1].Events, events) && p.Served[n-1].From.Generation() == plan.Generation() {
-		p.Served = append(slices.Clip(p.Served[:n-1]), Service{p.Served[n-1].From, events, max(plan, p.Served[n-1].Through)})
+		p.Served = slices.Concat(p.Served[:n-1], []Service{{p.Served[n-1].From, events, max(plan, p.Served[n-1].Through)}})
 		return
 	}
-	p.Served = append(slices.Clip(p.Served[max(0, n+1-maxServices):]), Service{plan, events, plan})
+	p.Served = slices.Concat(p.Served[max(0, n+1-maxServices):], []Service{{plan, events, plan}}) // appending would double its room
 }
 
 // New returns an empty shard.

@@ -22,6 +22,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"northmere.example/rebound/internal/base/wire"
@@ -200,7 +201,15 @@ func putVersion(w Writer, version int64) {
 	w.Put([]byte{tagVersion}, binary.AppendVarint(nil, version))
 }
 
-func put(w Writer, key []byte, v wire.Message) { w.Put(key, wire.Append(nil, v)) }
+// encodings spares the collector a copy of every log entry.
+var encodings = sync.Pool{New: func() any { return new([]byte) }}
+
+func put(w Writer, key []byte, v wire.Message) {
+	room := encodings.Get().(*[]byte)
+	defer encodings.Put(room)
+	*room = wire.Append((*room)[:0], v)
+	w.Put(key, *room)
+}
 
 func get(view View, key []byte, v wire.Message) (found bool, err error) {
 	var decodeErr error
