@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -230,17 +231,54 @@ func TestALateInvitationOrRemovalUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
-func TestACallIsAnsweredOnlyOnceItsShardsHaveIt(t *testing.T) {
+// slowDisks starts a cluster in which each entry takes longer than an answer waits for the shards.
+func slowDisks(t *testing.T) *utility {
 	short.Skip(t)
+	t.Parallel()
 	u := simulated(t, 1)
 	u.load()
 	u.connect(u.Servers()...)
-	// Each entry then takes longer than an answer waits for the shards.
 	u.check(u.admin.InjectFault(u.ctx, schema.Fault{FsyncMs: new(float64((backend.DeliveryGrace + time.Second/2).Milliseconds()))}))
+	return u
+}
+
+func TestEveryReadAfterACallsAnswerShowsItsPlans(t *testing.T) {
+	u := slowDisks(t)
 	status, answer := u.raw(u.Profile.Token, "POST /v1/events", string(must(json.Marshal(smallCall("slow", "f0")))(t)), nil)
+	var event schema.Event
+	if u.check(json.Unmarshal([]byte(answer), &event)); status != http.StatusOK || event.AdmittedKW <= 0 {
+		t.Fatalf("got %d %s", status, answer)
+	}
+	var reads sync.WaitGroup
+	reads.Go(func() {
+		if got, err := u.admin.EventStatus(u.ctx, event.ID); err != nil || got.Homes.Planned == 0 || got.MissingShards > 0 {
+			t.Errorf("its owners say %+v, %v", got, err)
+		}
+	})
+	reads.Go(func() {
+		plans := 0
+		err := u.admin.Record(u.ctx, schema.RecordQuery{Event: event.ID}, func(e schema.Entry) error {
+			if e.Plan != nil {
+				plans++
+			}
+			return nil
+		})
+		if err != nil || plans == 0 {
+			t.Errorf("the record has %d plans, %v", plans, err)
+		}
+	})
+	reads.Wait()
+}
+
+func TestAnEmergencyCutIsAnsweredOnlyOnceItsShardHasIt(t *testing.T) {
+	u := slowDisks(t)
+	shed := schema.Shed{RequestID: "slow", DurationMin: 10}
+	status, answer := u.raw(u.Profile.Token, "POST /v1/transformers/f0-t0/shed", string(must(json.Marshal(shed))(t)), nil)
 	if status != http.StatusServiceUnavailable || !strings.Contains(answer, "has yet to reach") {
 		t.Errorf("got %d %s", status, answer)
 	}
 	u.check(u.admin.InjectFault(u.ctx, schema.Fault{FsyncMs: new(0.0)}))
-	u.call(u.admin, smallCall("slow", "f0"))
+	if event := must(u.admin.Shed(u.ctx, "f0-t0", shed))(t); event.AdmittedKW <= 0 {
+		t.Errorf("it was %s: %s", event.Decision, event.Reason)
+	}
 }

@@ -101,9 +101,14 @@ func (b *Backend) each(shards []grid.Shard, work func(i int, id grid.Shard) erro
 	return errs
 }
 
-// syncShards is host.Sync for several shards.
+// syncShards is host.Sync for several shards, once each has every call that has been answered.
 func (b *Backend) syncShards(ctx context.Context, shards []grid.Shard) error {
-	return errors.Join(b.each(shards, func(_ int, id grid.Shard) error { return b.Host.Sync(ctx, replica.GroupID(id)) })...)
+	return errors.Join(b.each(shards, func(_ int, id grid.Shard) error {
+		if err := b.awaitCalls(ctx, id); err != nil {
+			return err
+		}
+		return b.Host.Sync(ctx, replica.GroupID(id))
+	})...)
 }
 
 // shardReply is one owner's part of an answer.
@@ -122,7 +127,7 @@ func (b *Backend) gather(ctx context.Context, shards []grid.Shard, request owner
 func (b *Backend) gatherEach(ctx context.Context, shards []grid.Shard, request func(grid.Shard) owner.Request) (replies []shardReply, missing int, err error) {
 	all := make([]*owner.Reply, len(shards))
 	errs := b.each(shards, func(i int, id grid.Shard) (err error) {
-		all[i], err = b.Host.Ask(ctx, id, request(id))
+		all[i], err = b.ask(ctx, id, request(id))
 		return err
 	})
 	for i, err := range errs {
@@ -150,7 +155,7 @@ func errMissing(shards int) error {
 
 // query asks one shard's owner for a view.
 func (b *Backend) query(ctx context.Context, id grid.Shard, query owner.Query) (*owner.View, error) {
-	reply, err := b.Host.Ask(ctx, id, owner.Request{Query: &query})
+	reply, err := b.ask(ctx, id, owner.Request{Query: &query})
 	if err != nil {
 		return nil, err
 	}

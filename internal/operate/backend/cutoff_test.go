@@ -29,7 +29,7 @@ func TestAServerThatIsCutOffAfterACallIsCommittedLetsTheCallerGo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, began := newByHand(t), time.Now()
 		c.backend.Host.Node = cutOff{c}
-		if _, err := c.backend.awaitDecision(t.Context(), control.Outcome{Event: 1}); schema.CodeOf(err) != schema.Unavailable || time.Since(began) > decisionPatience/4 {
+		if _, err := c.backend.awaitDecision(t.Context(), control.Outcome{Event: 1}, false); schema.CodeOf(err) != schema.Unavailable || time.Since(began) > decisionPatience/4 {
 			t.Errorf("got %v after %v of simulated time", err, time.Since(began))
 		}
 	})

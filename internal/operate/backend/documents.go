@@ -35,7 +35,7 @@ func (b *Backend) Commit(ctx context.Context, command *control.Command) (schema.
 
 // AwaitEvent implements openadr.Store.
 func (b *Backend) AwaitEvent(ctx context.Context, id protocol.EventID) (schema.Event, error) {
-	return b.awaitDecision(ctx, control.Outcome{Event: id})
+	return b.awaitDecision(ctx, control.Outcome{Event: id}, false)
 }
 
 // AwaitOrders implements openadr.Store.

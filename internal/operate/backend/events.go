@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -35,14 +36,26 @@ func (b *Backend) admit(ctx context.Context, command *control.Command) (event sc
 	if err != nil {
 		return event, err
 	}
-	if event, err = b.awaitDecision(ctx, outcome); event.Decision != "" && event.Decision != schema.Pending {
+	if event, err = b.awaitDecision(ctx, outcome, b.answersAtDecision(command)); event.Decision != "" && event.Decision != schema.Pending {
 		b.Log.Info("answered a call", "event", event.ID, "by", command.By, "decision", event.Decision, "admitted_kw", event.AdmittedKW, "took", time.Since(began))
 	}
 	return event, err
 }
 
-// awaitDecision returns the event that a call made, once it is decided and its shards have it.
-func (b *Backend) awaitDecision(ctx context.Context, outcome control.Outcome) (event schema.Event, err error) {
+// answersAtDecision reports whether a command only calls ordinary events. An emergency cut, or one that takes another's place, is
+// no use to its caller until the shards have it. Below level 8 some servers would not wait for them before they read.
+func (b *Backend) answersAtDecision(command *control.Command) bool {
+	switch change := command.Change.(type) {
+	case *control.Call:
+		return change.Shed == "" && b.Host.Level().Has(wire.Format8)
+	case *control.CallSeries:
+		return b.Host.Level().Has(wire.Format8)
+	}
+	return false
+}
+
+// awaitDecision returns the event that a call made, once it is decided. Unless that is enough, its shards then have it too.
+func (b *Backend) awaitDecision(ctx context.Context, outcome control.Outcome, enough bool) (event schema.Event, err error) {
 	ctx, cancel := b.Host.WithTimeout(ctx, decisionPatience)
 	defer cancel()
 	err = b.await(ctx, decisionPatience, func(s *control.State) bool {
@@ -52,7 +65,11 @@ func (b *Backend) awaitDecision(ctx context.Context, outcome control.Outcome) (e
 	if err != nil {
 		return event, err
 	}
-	if b.awaitOrder(ctx, event.ID); event.Decision != schema.Refused {
+	// A refusal frees what was reserved, which no reader waits for.
+	if !enough || event.Decision == schema.Refused {
+		b.awaitOrder(ctx, event.ID)
+	}
+	if !enough && event.Decision != schema.Refused {
 		if err := b.checkOrderTaken(event.ID); err != nil {
 			return event, err
 		}

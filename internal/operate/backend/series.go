@@ -32,7 +32,7 @@ func (b *Backend) CallSeries(ctx context.Context, by string, series schema.Serie
 	for i := 0; i < len(ids) && err == nil; i++ {
 		var event schema.Event
 		outcome.Event = ids[i]
-		event, err = b.awaitDecision(ctx, outcome)
+		event, err = b.awaitDecision(ctx, outcome, b.answersAtDecision(command))
 		event.Limits = nil
 		result.Events = append(result.Events, event)
 	}

@@ -41,6 +41,12 @@ func (s *State) Update(to grid.Shard, in Lane) (Batch, *shard.Update) {
 	for ; n < len(l.marks) && b.rows < batchRows; n++ {
 		b.add(l.marks[n])
 	}
+	// A call is answered before its shards have it. Whatever was asked for after that takes it along, and so never arrives first.
+	if in != Orders && n > 0 {
+		for _, id := range s.AdmissionsOwed(to, l.marks[n-1].version) {
+			b.add(mark{kind: OrderKey, event: id})
+		}
+	}
 	return Batch{Shard: to, Lane: in, Until: l.answered + uint64(n), Version: s.Version()}, b.update
 }
 

@@ -222,6 +222,16 @@ func (s *State) OrderAwaited(event protocol.EventID, by grid.Shard) bool {
 	return slices.ContainsFunc(s.desired.lanesOf(by)[Orders].marks, func(m mark) bool { return m.event == event })
 }
 
+// AdmissionsOwed returns the admitted events whose orders, as of a version, a shard has yet to commit. One may be listed twice.
+func (s *State) AdmissionsOwed(to grid.Shard, through shard.Version) (events []protocol.EventID) {
+	for _, m := range s.desired.lanesOf(to)[Orders].marks {
+		if e := s.event(m.event); m.kind == OrderKey && m.version <= through && e != nil && e.decision != schema.Pending && e.decision != schema.Refused {
+			events = append(events, m.event)
+		}
+	}
+	return events
+}
+
 // EventDelivered reports whether every shard has an event's order, and has told what its revisions give.
 func (s *State) EventDelivered(event protocol.EventID) bool {
 	return !slices.ContainsFunc(s.Directory.Shards(), func(id grid.Shard) bool { return s.OrderAwaited(event, id) }) &&

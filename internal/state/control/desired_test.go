@@ -91,6 +91,31 @@ func TestAShardReservesOnlyOnceItHasEveryEarlierRestriction(t *testing.T) {
 	c.requireReached("the freeze", version)
 }
 
+func TestNoLaterChangeReachesAShardAheadOfAnAdmittedCall(t *testing.T) {
+	changes := map[string]control.Change{
+		"derating":    &control.Derate{Transformer: "f0-t0", Limit: 70_000},
+		"unenrolment": &control.Unenrol{Home: "f0-t0-h0"},
+		"import":      &control.Import{Rows: town(3, 4).Rows()},
+	}
+	for what, change := range changes {
+		c := loaded(t)
+		c.lose = func(r coordinator.Request) bool {
+			return carries(r, func(u *shard.Update) bool {
+				return !u.HasRows() && slices.ContainsFunc(u.Verdicts, func(v shard.Verdict) bool { return v.Stage == shard.Admitted })
+			})
+		}
+		id, holder := c.must(control.CallCommand("ann", smallCall("first"))).Event, c.shardOf("f0-t0")
+		if c.run(); c.event(id).AdmittedKW == 0 || holder.state.Event(id).Stage != shard.Reserving {
+			t.Fatalf("the call should be admitted, and only reserved in its shard: %+v", c.event(id))
+		}
+		version := c.submit(change)
+		c.run()
+		if c.requireReached(what, version); holder.state.Event(id).Stage != shard.Admitted {
+			t.Errorf("the %s came first", what)
+		}
+	}
+}
+
 func TestARevisionThatWaitsForPlanningHoldsUpNothing(t *testing.T) {
 	c := loaded(t)
 	id := c.call(smallCall("first")).ID

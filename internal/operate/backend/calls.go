@@ -1,0 +1,79 @@
+package backend
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// A call is answered once its decision is durable, which is before its shards have it. So whoever then reads a shard
+// waits for that shard, and sees the event. A later change cannot overtake it either: see control.State.Update.
+
+const (
+	// orderGlance is how long orders are waited for by a reader that can do without them.
+	orderGlance = time.Second
+	// callPatience is how long a shard may lack a call before it counts as unavailable.
+	callPatience = 30 * time.Second
+)
+
+// glanceAtOrders gives some shards a moment to take the orders of admitted events that they are owed now. It returns those events, unless they have.
+func (b *Backend) glanceAtOrders(ctx context.Context, shards ...grid.Shard) (owed []protocol.EventID) {
+	var version shard.Version
+	taken := func(s *control.State) bool {
+		owed = nil
+		for _, id := range shards {
+			owed = append(owed, s.AdmissionsOwed(id, version)...)
+		}
+		return len(owed) == 0
+	}
+	b.Host.PeekControl(func(s *control.State) { version = s.Version(); taken(s) })
+	if len(owed) > 0 {
+		_ = b.await(ctx, orderGlance, taken)
+	}
+	return owed
+}
+
+// awaitCalls waits until a shard has committed the admission of every event that this server knows to be admitted there.
+// The control group hears of that one commit later, and cannot tell it from a later order, so this server's replica is asked too.
+func (b *Backend) awaitCalls(ctx context.Context, id grid.Shard) error {
+	for began := b.Host.Elapsed(); ; {
+		lacked := b.glanceAtOrders(ctx, id)
+		if len(lacked) > 0 {
+			b.Host.PeekShard(id, func(s *shard.State) {
+				lacked = slices.DeleteFunc(lacked, func(id protocol.EventID) bool {
+					e := s.Event(id)
+					return id < s.FirstEvent || e != nil && e.Stage != shard.Reserving
+				})
+			})
+		}
+		switch {
+		case len(lacked) == 0:
+			return nil
+		case ctx.Err() != nil || b.Host.Elapsed()-began > callPatience || !b.Host.HasMajority() && b.Host.Sync(ctx, host.ControlGroup) != nil:
+			return schema.Errorf(schema.Unavailable, "event %d is admitted, but has yet to reach shard %d; try again shortly", lacked[0], id)
+		}
+	}
+}
+
+// ask has a shard's owner answer, once it has every call that has been answered.
+func (b *Backend) ask(ctx context.Context, id grid.Shard, request owner.Request) (*owner.Reply, error) {
+	if !watchesDelivery(request.Query) {
+		if err := b.awaitCalls(ctx, id); err != nil {
+			return nil, err
+		}
+	}
+	return b.Host.Ask(ctx, id, request)
+}
+
+// watchesDelivery reports whether a query is one by which operators would learn that a shard is behind. Those must be answered while it is.
+func watchesDelivery(q *owner.Query) bool {
+	return q != nil && (q.Status || q.Alarms || q.Lasting != nil || q.Outstanding != nil || q.Live != 0)
+}
