@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/migrate"
 	"northmere.example/rebound/internal/cluster/replica"
@@ -71,7 +72,7 @@ func Open(config Config) (*Server, error) {
 	if preloaded := config.Clock.Simulated() && config.Restore.At.IsZero(); !preloaded {
 		setup.Rebase = config.Restore.Rebase(config.Clock)
 	}
-	setup.Machines = s.Machines()
+	setup.Machines, setup.Cores = s.Machines(), sched.Cores
 	migrate.Equip(&setup)
 	var err error
 	if s.Node, err = replica.Open(setup); err != nil {

@@ -105,6 +105,8 @@ type Config struct {
 	Log  *slog.Logger
 	FS   vfs.FS
 	Dial peer.Dialer
+	// Cores is how many processors the state machines may keep busy.
+	Cores int
 	// WorkerOf and HandleWorker are described on peer.Config.
 	WorkerOf     func(*x509.Certificate) string
 	HandleWorker func(ctx context.Context, name string, request []byte) ([]byte, error)

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +34,7 @@ type Node struct {
 	started  chan struct{}
 	appliers []*core.Applier
 	queues   []*taskQueue // by group, like appliers
+	turns    *turns
 	picture  atomic.Pointer[picture]
 	cluster  atomic.Uint64
 	// caller is the address of a server that has called this one while its disk was empty.
@@ -63,7 +66,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err := config.complete(); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, inbox: make(chan func(*core.Core), inboxDepth), started: make(chan struct{})}
+	n := &Node{config: config, inbox: make(chan func(*core.Core), inboxDepth), started: make(chan struct{}), turns: newTurns(cmp.Or(config.Cores, runtime.GOMAXPROCS(0)))}
 	n.picture.Store(&picture{changed: make(chan struct{})})
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	c, err := n.openDisk()
@@ -176,7 +179,7 @@ func (n *Node) startCore(identity store.Identity) (*core.Core, error) {
 	}
 	n.appliers = appliers
 	for range appliers {
-		n.queues = append(n.queues, &taskQueue{wake: make(chan struct{}, 1)})
+		n.queues = append(n.queues, newTaskQueue())
 	}
 	n.cluster.Store(identity.Cluster)
 	n.publish(c, true)

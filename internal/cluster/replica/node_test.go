@@ -138,6 +138,55 @@ func TestAStuckStateMachineStallsNoOtherGroup(t *testing.T) {
 	}
 }
 
+func TestAFollowerThatWaitsForItsTurnGoesAheadOnceItIsNeeded(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 9)
+	c.adjust = func(config *replica.Config) { config.Cores, config.CheckpointBytes = 1, 1<<30 }
+	c.start(c.servers...)
+	c.awaitReady()
+	c.write(1)
+	c.verify()
+	var busy *server
+	var followed []replica.GroupID
+	for i := 0; len(followed) < 4; i++ {
+		busy, followed = c.servers[i], nil
+		for group := replica.GroupID(1); int(group) < c.groups; group++ {
+			if c.leader(group) != busy {
+				followed = append(followed, group)
+			}
+		}
+	}
+	// Two groups take both of the followers' turns.
+	unstuck, stuck := make(chan struct{}), make(chan struct{}, 2)
+	defer close(unstuck)
+	for _, group := range followed[:2] {
+		busy.lists[group].mu.Lock()
+		busy.lists[group].onApply = func() { stuck <- struct{}{}; <-unstuck }
+		busy.lists[group].mu.Unlock()
+		c.writeTo(group)
+		<-stuck
+	}
+	read, led := followed[2], followed[3]
+	for _, group := range []replica.GroupID{read, led} {
+		for range 3 { // more than Raft hands out before some is applied
+			c.await("a write", func() bool {
+				_, err := c.leader(group).Propose(c.ctx, group, append([]byte("big\n"), make([]byte, 9<<20)...))
+				return err == nil
+			})
+		}
+	}
+	c.await("a barrier", func() bool { return busy.Barrier(c.ctx, read) == nil })
+	c.await("a hand-over", func() bool {
+		c.leader(led).HandOver(led, busy.ID())
+		return c.leader(led) == busy
+	})
+	for _, group := range []replica.GroupID{read, led} {
+		if items, _ := busy.lists[group].read(); len(items) < 4 {
+			t.Errorf("group %d has %q", group, items)
+		}
+	}
+}
+
 func TestALongAbsenceIsMadeUpWithASnapshot(t *testing.T) {
 	c := startCluster(t, 3, 2)
 	c.write(3)

@@ -78,7 +78,7 @@ func (n *Node) admit(group GroupID) error {
 	if err := n.usable(); err != nil {
 		return err
 	}
-	if n.queues[group].length() >= maxTasks {
+	if length, _ := n.queues[group].state(); length >= maxTasks {
 		return ErrBusy
 	}
 	return nil

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"sync"
 	"time"
 
 	"northmere.example/rebound/internal/base/quiet"
@@ -95,9 +94,7 @@ func (n *Node) dispatch(c *core.Core, writes chan<- *core.Write) error {
 	for _, out := range effects.Send {
 		n.transport.Send(out)
 	}
-	for _, task := range effects.Tasks {
-		n.queues[task.Group].push(task)
-	}
+	n.queueTasks(&effects)
 	if effects.Dismissed {
 		return ErrRemoved
 	}
@@ -121,58 +118,6 @@ func (n *Node) keepWriting(writes <-chan *core.Write) error {
 			}
 		case <-n.Done():
 			return nil
-		}
-	}
-}
-
-// taskQueue holds a group's tasks. The core bounds the entries in it, and Node.admit the answers.
-type taskQueue struct {
-	mu    sync.Mutex
-	tasks []core.Task
-	wake  chan struct{}
-}
-
-func (q *taskQueue) push(task core.Task) {
-	q.mu.Lock()
-	q.tasks = append(q.tasks, task)
-	q.mu.Unlock()
-	select {
-	case q.wake <- struct{}{}:
-	default:
-	}
-}
-
-func (q *taskQueue) length() int {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return len(q.tasks)
-}
-
-func (q *taskQueue) takeAll() (tasks []core.Task) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	tasks, q.tasks = q.tasks, nil
-	return tasks
-}
-
-func (n *Node) keepApplying(applier *core.Applier, queue *taskQueue) error {
-	for {
-		select {
-		case <-queue.wake:
-		case <-n.Done():
-			return nil
-		}
-		for _, task := range queue.takeAll() {
-			outcome, err := applier.Run(task)
-			if err != nil {
-				return explain(n.config.Dir, err)
-			}
-			if outcome.Shipment != nil {
-				n.spawn(func() error { return n.ship(outcome.Shipment) })
-			}
-			if err := n.post(func(c *core.Core) { c.Applied(outcome) }); err != nil {
-				return err
-			}
 		}
 	}
 }

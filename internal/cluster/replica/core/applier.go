@@ -63,6 +63,8 @@ type Costly interface {
 // Task is work for one group's Applier.
 type Task struct {
 	Group GroupID
+	// MayWait means that nobody waits for it, unless a later task does, or Effects.Awaited names the group.
+	MayWait bool
 
 	restore       *store.Checkpoint
 	obsolete      *store.State // to delete

@@ -128,7 +128,9 @@ func (c *Core) stateBytes() (bytes int) {
 
 // discard deletes a state that no stored checkpoint names. The applier
 // does that, in its turn, since it may have yet to restore that very state.
-func (g *group) discard(state store.State) { g.queueAhead(Task{obsolete: &state}) }
+func (g *group) discard(state store.State) {
+	g.queueAhead(Task{MayWait: g.unneeded(), obsolete: &state})
+}
 
 // followerNeeds reports whether this server leads one that may lack the entry at a position.
 func (g *group) followerNeeds(at store.Position) (needs bool) {

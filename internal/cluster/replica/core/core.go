@@ -94,6 +94,8 @@ type Effects struct {
 	Send  []Outbound
 	Write *Write
 	Tasks []Task
+	// Awaited lists the groups whose tasks may wait no longer.
+	Awaited []GroupID
 	// Changed means that a leader, the roster or the gate has changed.
 	Changed bool
 	// Dismissed means that this server has been removed from the cluster, and should stop.

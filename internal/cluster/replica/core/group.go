@@ -185,9 +185,7 @@ func (g *group) advance() {
 		}
 		g.confirmReads(ready.ReadStates)
 	}
-	if !g.unneeded() {
-		g.catchUp()
-	}
+	g.review()
 }
 
 // observe follows changes of term, role and leader.
@@ -267,14 +265,15 @@ func (g *group) stored(change *store.Change) {
 
 // handOver gives committed entries to the applier.
 func (g *group) handOver(m *pb.Message) {
-	entries, mayWait := m.GetEntries(), true
+	entries, mayWait, plain := m.GetEntries(), true, true
 	for _, e := range entries {
 		if e.GetType() == pb.EntryConfChange {
 			g.reconfigure(e)
+			plain = false
 		}
 		mayWait = mayWait && g.mayWait(e)
 	}
-	task := Task{entries: entries, configuration: g.configuration, responses: m.GetResponses(), audit: g.auditAmong(entries)}
+	task := Task{MayWait: plain && g.unneeded(), entries: entries, configuration: g.configuration, responses: m.GetResponses(), audit: g.auditAmong(entries)}
 	g.handed = store.PositionOf(entries[len(entries)-1])
 	if l := g.leadership; l != nil {
 		task.proposals = l.takeThrough(g.handed.Index)

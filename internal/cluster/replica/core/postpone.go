@@ -19,6 +19,8 @@ type postponement struct {
 	pressing Pressing
 	// tasks hold committed entries, in order. Raft's limit on entries being applied bounds them.
 	tasks []Task
+	// lax means that the applier has been given a task that may wait, and has not been told otherwise since.
+	lax bool
 }
 
 // Pressing picks out the proposals that a follower must apply even in a burst. It must be quick, and depend on data alone.
@@ -39,10 +41,25 @@ func (c *Core) Postpone(groups []GroupID, d time.Duration, pressing Pressing) {
 
 func (g *group) postponing() bool { return g.core.now < g.postponed.until }
 
-// unneeded reports whether the state machine may fall behind.
+// unneeded reports whether nobody waits for the state machine.
 func (g *group) unneeded() bool {
 	thorough := func(r read) bool { return !r.skim }
-	return g.postponing() && g.role == raft.StateFollower && g.gate.open && !slices.ContainsFunc(g.reads, thorough) && !g.heir()
+	return g.role == raft.StateFollower && g.gate.open && !slices.ContainsFunc(g.reads, thorough) && !g.heir()
+}
+
+// review ends a postponement that is over, and hurries the applier of a state machine that has come to be needed.
+func (g *group) review() {
+	p := &g.postponed
+	if len(p.tasks) == 0 && !p.lax {
+		return
+	}
+	needed := !g.unneeded()
+	if needed || !g.postponing() {
+		g.catchUp()
+	}
+	if needed && p.lax {
+		p.lax, g.core.effects.Awaited = false, append(g.core.effects.Awaited, g.id)
+	}
 }
 
 // mayWait reports whether a committed entry can be put off. Raft will not campaign until a change of voters is applied.
@@ -61,7 +78,7 @@ func (g *group) catchUp() {
 
 // queueAhead gives the applier a task now, ahead of any that were postponed.
 func (g *group) queueAhead(task Task) {
-	task.Group = g.id
+	task.Group, g.postponed.lax = g.id, task.MayWait
 	g.core.effects.Tasks = append(g.core.effects.Tasks, task)
 }
 
