@@ -174,7 +174,7 @@ func (c *census) heirs() []string {
 			s.Devices = t.devices
 		}
 		if !c.lapsed(g, t) {
-			s.Server, s.Worker = t.holder.Server, t.holder.Worker
+			s.Server, s.Worker, s.Starting = t.holder.Server, t.holder.Worker, c.starting(g.id, t)
 		}
 		cluster.Shards, calm = append(cluster.Shards, s), calm && c.now-t.since >= moveRest && !c.starting(g.id, t)
 	}

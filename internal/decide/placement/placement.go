@@ -18,6 +18,8 @@ type Shard struct {
 	Devices int
 	Server  uint64
 	Worker  string
+	// Starting means that its worker has yet to take it over.
+	Starting bool
 }
 
 func (s Shard) vacant() bool { return s.Server == 0 && s.Worker == "" }
@@ -134,11 +136,53 @@ func (c Cluster) settled() []Worker {
 	return slices.DeleteFunc(slices.Clone(c.Workers), func(w Worker) bool { return !w.Settled })
 }
 
+// A worker takes over at most mostOverShare times its share of the shards that have no owner, or fewTakeovers if that is more.
+// One that is empty, as after a restart, would otherwise be given most of a lost site's, and they would wait for it alone.
+const mostOverShare, fewTakeovers = 1.25, 2
+
+// takeovers is the shards that have no owner yet.
+type takeovers struct {
+	// all is their devices, and the rest is by the worker that has been given them.
+	all            int
+	shards, toRead map[string]int
+}
+
+func (c Cluster) takeovers() takeovers {
+	t := takeovers{shards: map[string]int{}, toRead: map[string]int{}}
+	for _, s := range c.Shards {
+		if s.vacant() || s.Starting {
+			t.all += s.Devices
+			t.give(s.Worker, s)
+		}
+	}
+	return t
+}
+
+func (t takeovers) give(worker string, s Shard) {
+	t.shards[worker]++
+	t.toRead[worker] += s.Devices
+}
+
+// unhurried returns the workers that have time for one more. That is all of them if none has.
+func (t takeovers) unhurried(workers []Worker, s Shard) []Worker {
+	strength := 0.0
+	for _, w := range workers {
+		strength += w.strength()
+	}
+	free := slices.DeleteFunc(slices.Clone(workers), func(w Worker) bool {
+		return t.shards[w.Name] >= fewTakeovers && float64(t.toRead[w.Name]+s.Devices/2) > mostOverShare*float64(t.all)*w.strength()/strength
+	})
+	if len(free) == 0 {
+		return workers
+	}
+	return free
+}
+
 // Fill returns the worker for each vacant shard, by position. One that has none is left to its leader.
 // Workers that have not settled are passed over, unless that is most of them, as when all have restarted.
 func (c Cluster) Fill() []string {
 	c = c.weighed()
-	heirs, l, fit := make([]string, len(c.Shards)), c.loads(), c.settled()
+	heirs, l, fit, begun := make([]string, len(c.Shards)), c.loads(), c.settled(), c.takeovers()
 	if 2*len(fit) < len(c.Workers) {
 		fit = c.Workers
 	}
@@ -147,8 +191,13 @@ func (c Cluster) Fill() []string {
 		if !s.vacant() {
 			continue
 		}
-		if to, found := l.quickest(fit, s); found && c.hasRoom(l, to, s) {
+		to, found := l.quickest(begun.unhurried(fit, s), s)
+		if found && !c.hasRoom(l, to, s) { // a busy worker is still better than a server
+			to, _ = l.quickest(fit, s)
+		}
+		if found && c.hasRoom(l, to, s) {
 			heirs[i] = to.Name
+			begun.give(to.Name, s)
 			l[holder{}] -= s.Devices
 			l[holder{worker: to.Name}] += s.Devices
 		}

@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -114,6 +115,29 @@ func TestTheShardsOfALostWorkerAreSpreadOut(t *testing.T) {
 		}
 		if _, to := c.Move(); to != "" {
 			t.Error("a shard moves while others are vacant")
+		}
+	}
+}
+
+// Each shard's leader fills it by itself, so this asks again after each one.
+func TestAnEmptyWorkerIsNotLeftToTakeOverALostSiteAlone(t *testing.T) {
+	for seed := range uint64(20) {
+		random, c := rand.New(rand.NewPCG(seed, 2)), cluster(3, 5)
+		for i := range 128 {
+			s := placement.Shard{Devices: 100}
+			if i >= 57 {
+				s.Worker = c.Workers[1+i%4].Name
+			}
+			c.Shards = append(c.Shards, s)
+		}
+		taken := map[string]int{}
+		for _, i := range random.Perm(57) {
+			heir := c.Fill()[i]
+			c.Shards[i].Worker, c.Shards[i].Starting = heir, true
+			taken[heir]++
+		}
+		if taken[""] > 0 || taken["w0"] < 12 || slices.Max(slices.Collect(maps.Values(taken))) > 15 {
+			t.Fatalf("seed %d: they take over %v", seed, taken)
 		}
 	}
 }
