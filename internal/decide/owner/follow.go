@@ -30,11 +30,12 @@ type transformer struct {
 	// trusted is its forecast as this owner first knew of the present freeze, if there is one.
 	trusted ledger.Headroom
 	backlog
+	transformerNews
 }
 
 // follow brings the soft state up to date with an applied command.
 func (o *Owner) follow(result *shard.Result) {
-	if len(result.Transformers) > 0 {
+	if o.followNews(result); len(result.Transformers) > 0 {
 		o.followFleet(result)
 		o.takeModels(result.Learned)
 		o.doubtExpectations()
@@ -47,7 +48,7 @@ func (o *Owner) follow(result *shard.Result) {
 	case *shard.Reports:
 		o.confirmNotes(change)
 		for _, slot := range result.Devices {
-			o.touch(o.state.Devices[slot].Transformer)
+			o.nudge(o.state.Devices[slot].Transformer)
 		}
 	case *shard.Stray:
 		for _, slot := range result.Devices {
@@ -192,6 +193,12 @@ func (o *Owner) followEvents() {
 
 // touch asks the planner to look at a transformer again.
 func (o *Owner) touch(transformer int32) {
+	o.transformers[transformer].upsets++
+	o.nudge(transformer)
+}
+
+// nudge is touch for what may be only an answer. The planner may wait for the others.
+func (o *Owner) nudge(transformer int32) {
 	switch s := o.sections[o.state.Transformers[transformer].Section]; {
 	case !s.live():
 	case !s.replanning.open():

@@ -54,6 +54,7 @@ type Owner struct {
 	ownerClock
 	ownerCalls
 	ownerPlanning
+	ownerNews
 	ownerBooking
 	ownerDelivery
 	ownerMeasuring

@@ -15,7 +15,7 @@ const (
 	replanEvery = 10 * protocol.Second
 	// A call plans every section at once. Their next rounds cost as much again, and in a large fleet are spread over replanSpread.
 	replanSpread = 2 * replanEvery
-	// In a large section, one wave's answers never end before the next's begin, and each turn copies most of it. So after a turn
+	// In a large section, one wave's answers never end before the next's begin, and each turn asks after all of its devices. So after a turn
 	// they are gathered for gatherTimes as long as that took, up to longestGathering.
 	gatherTimes, longestGathering = 10, 2 * protocol.Second
 )
@@ -142,11 +142,7 @@ func (s *section) rank() Rank {
 
 // urgency is the rank of a turn that is not routine. The reconciler lets excluded homes go by itself, but leaves a squeezed transformer to the planner.
 func (s *section) urgency() Rank {
-	o := s.owner
-	squeezed := func(t int32) bool {
-		return o.transformers[t].listed && o.state.Squeezed(o.state.Transformers[t], o.now.Minute())
-	}
-	if s.ordered || s.owed() != nil || slices.ContainsFunc(s.members, squeezed) {
+	if s.ordered || s.owed() != nil || slices.ContainsFunc(s.members, s.owner.squeezed) {
 		return Safety
 	}
 	return Wave
@@ -169,6 +165,7 @@ func (s *section) due(problem planner.Problem) planner.Reading {
 
 func (s *section) beginTurn(errand *Errand, askedAt protocol.Instant) (work, then func()) {
 	s.passOnTouches()
+	s.planner.Hear(s.owner.now, s.news)
 	from, barred, ordered := s.footing(), s.barred(), s.ordered
 	s.plannedAt, s.pause, s.urgent, s.ordered = s.owner.now, replanEvery, false, false
 	errand.wanted = func() bool { return !s.owner.timeInDoubt() && s.barred() == barred && s.standsOn(from) }

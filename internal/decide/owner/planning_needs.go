@@ -35,7 +35,7 @@ func (o *Owner) heldBesideOverride(slot grid.Slot) bool {
 // needs returns the Running of each of a transformer's accounts, if any must rise.
 func (s *section) needs(index int32) (running []protocol.Watts) {
 	t, now := s.owner.state.Transformers[index], s.owner.now.Minute()
-	if t.Ledger.End() <= now {
+	if !t.Ledger.InForce(now) {
 		return nil
 	}
 	expected, accounts := expectedOf(s.survey(), t), t.Ledger.Accounts

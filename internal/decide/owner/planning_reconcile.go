@@ -40,6 +40,8 @@ type backlog struct {
 	// wavedAt is when it was last sent withdrawals, and liftedAt when a lost plan was last lifted there.
 	wavedAt, liftedAt protocol.Instant
 	waves             int
+	// slowest is the account whose answer was last waited for.
+	slowest int
 	// crampedIn is the last minute in which no stranded device could be lifted.
 	crampedIn protocol.Minute
 	// releasing has the thermostats whose releases may be on their way to the log.
@@ -95,7 +97,8 @@ func (o *Owner) listIfBehind(index int32) {
 
 // lacksForecast reports whether a transformer has plans in force that came with no booking, or that have outlasted theirs.
 func (o *Owner) lacksForecast(t *shard.Transformer) bool {
-	return t.Ledger.End() > o.now.Minute() && t.Ledger.Headroom.Until() < min(t.Ledger.End(), o.now.Minute()+protocol.Horizon/2)
+	until, now := t.Ledger.Headroom.Until(), o.now.Minute()
+	return until < now+protocol.Horizon/2 && t.Ledger.InForce(max(until, now))
 }
 
 // awaitsEmigrant reports whether a transformer is in doubt on account of a device that has left it. Only a listed one asks after those.
@@ -108,9 +111,7 @@ func (o *Owner) anyUnsettled(t *shard.Transformer) bool {
 }
 
 // unsettled reports whether some change has yet to reach a device's plans.
-func (o *Owner) unsettled(slot grid.Slot) bool {
-	return o.state.Unmet(slot, o.commandTime().Minute()).Any()
-}
+func (o *Owner) unsettled(slot grid.Slot) bool { return o.unmet(slot).Any() }
 
 // awaitsReplan reports whether a device in touch has settled on a plan that still holds it for a cut which was taken back.
 func (o *Owner) awaitsReplan(slot grid.Slot) bool {
@@ -220,7 +221,7 @@ func (s *section) withdraw(planning bool) {
 		if !work && !bare && street.Forecast.Running == nil {
 			continue
 		}
-		if l := &street.Transformer.Ledger; l.Headroom.Until() < l.End() || l.Headroom.Until() <= street.Now {
+		if l := &street.Transformer.Ledger; l.Headroom.Until() <= street.Now || l.InForce(l.Headroom.Until()) {
 			street.Forecast = o.plainForecast(street.Transformer)
 		}
 		part := shard.Part{Transformer: index, Purpose: permit.Withdrawal, Booking: street.Forecast}
@@ -269,7 +270,7 @@ func appendEvents(events []protocol.EventID, grants []ledger.Grant) []protocol.E
 func (o *Owner) street(index int32) reconcile.Street {
 	var simulated *planner.TimedStreet
 	return reconcile.Street{
-		State: o.state, Transformer: o.state.Transformers[index], Now: o.commandTime().Minute(), Silent: o.silent, RunsStrips: o.runsStrips,
+		State: o.state, Transformer: o.state.Transformers[index], Now: o.commandTime().Minute(), Silent: o.silent, Unmet: o.unmet, RunsStrips: o.runsStrips,
 		Leeway: func(slot grid.Slot) protocol.Leeway { return o.contacts[slot].leeway },
 		EndsHold: func(slot grid.Slot, until protocol.Minute) bool {
 			if simulated == nil {
@@ -299,10 +300,20 @@ func (o *Owner) simulateHolds(index int32) *planner.TimedStreet {
 // awaitsAnswers reports whether a transformer's last wave is recent, and some reachable device has yet to answer.
 func (o *Owner) awaitsAnswers(index int32) bool {
 	t := &o.transformers[index]
-	return t.waves >= briskWaves && !o.elapsed(t.wavedAt, protocol.OneMinute) || !o.elapsed(t.wavedAt, wavePatience) &&
-		slices.ContainsFunc(o.state.Transformers[index].Ledger.Accounts, func(a ledger.Account) bool {
-			return !a.Departed && o.contacts[a.Slot].offered != nil && !o.silent(a.Slot)
-		})
+	return t.waves >= briskWaves && !o.elapsed(t.wavedAt, protocol.OneMinute) || !o.elapsed(t.wavedAt, wavePatience) && o.owedAnswer(index)
+}
+
+// owedAnswer reports whether a reachable device on a transformer has a plan to answer. It is asked after each answer, so it begins with the one that it last found.
+func (o *Owner) owedAnswer(index int32) bool {
+	t, accounts := &o.transformers[index], o.state.Transformers[index].Ledger.Accounts
+	for i := range accounts {
+		at := (t.slowest + i) % len(accounts)
+		if a := &accounts[at]; !a.Departed && o.contacts[a.Slot].offered != nil && !o.silent(a.Slot) {
+			t.slowest = at
+			return true
+		}
+	}
+	return false
 }
 
 // review reports whether a transformer has anything to withdraw, and takes it off the list once it never can have.
@@ -313,7 +324,9 @@ func (o *Owner) review(index int32) bool {
 		o.lookAgain(index)
 	}
 	t.withdrawing = work
-	t.listed = work || o.state.Squeezed(stored, o.now.Minute()) || awaitsEmigrant(stored, o.now.Minute())
+	if t.listed = work || o.state.Squeezed(stored, o.now.Minute()) || awaitsEmigrant(stored, o.now.Minute()); !t.listed {
+		t.found = findings{}
+	}
 	return work
 }
 

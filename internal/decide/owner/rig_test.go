@@ -53,6 +53,8 @@ type rig struct {
 	// sent holds every plan that left the owner, by device.
 	sent    map[string][]*protocol.Plan
 	refused []shard.Refusal
+	// beforeTick, unless it is nil, is called before each of the owner's.
+	beforeTick func(*owner.Owner)
 }
 
 // home is a heat pump in a house.
@@ -168,22 +170,27 @@ func (r *rig) minute(ahead protocol.Minute) protocol.Minute { return r.now.Minut
 // run lets some minutes pass.
 func (r *rig) run(minutes int) {
 	for range minutes * int(protocol.OneMinute/tick) {
-		r.now = r.now.Add(tick)
-		for _, h := range r.homes {
-			for ; len(h.onItsWay) > 0 && h.onItsWay[0].until <= r.now; h.onItsWay = h.onItsWay[1:] {
-				h.heater.Receive(r.timer(), &h.onItsWay[0].Downlink)
-			}
-			h.live(r.timer())
-			r.report(h)
-		}
-		for _, b := range r.batteries {
-			b.live(r)
-		}
-		for _, a := range r.appliances {
-			a.live(r)
-		}
-		r.settle()
+		r.step()
 	}
+}
+
+// step lets one tick pass.
+func (r *rig) step() {
+	r.now = r.now.Add(tick)
+	for _, h := range r.homes {
+		for ; len(h.onItsWay) > 0 && h.onItsWay[0].until <= r.now; h.onItsWay = h.onItsWay[1:] {
+			h.heater.Receive(r.timer(), &h.onItsWay[0].Downlink)
+		}
+		h.live(r.timer())
+		r.report(h)
+	}
+	for _, b := range r.batteries {
+		b.live(r)
+	}
+	for _, a := range r.appliances {
+		a.live(r)
+	}
+	r.settle()
 }
 
 func (h *home) live(timer protocol.Millis) {
@@ -219,6 +226,9 @@ func (r *rig) report(h *home) {
 // settle carries out effects until there are none, with no time passing.
 func (r *rig) settle() {
 	for busy := true; busy; {
+		if r.beforeTick != nil {
+			r.beforeTick(r.owner)
+		}
 		busy = r.owner.Tick(r.now)
 		effects := r.owner.Take()
 		r.log = append(r.log, effects.Proposals...)

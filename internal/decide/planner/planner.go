@@ -79,6 +79,7 @@ type Planner struct {
 // notes is what a Planner remembers of one transformer.
 type notes struct {
 	touched bool
+	lull
 	// crowded means that many devices with no plan have found the ledger too full for their ideals.
 	crowded bool
 	// replanned is when all its devices last got new plans, and waved when any did.
@@ -162,6 +163,7 @@ func (p *Planner) due(problem Problem) (due Reading) {
 			due.Positions = append(due.Positions, position)
 		}
 	}
+	due.leaveUnread(func(position int) bool { return p.notes[position].waits })
 	if due.Trims = p.trimDue(&problem); p.outlook != nil {
 		due.Checks = p.check.due(now)
 	}
@@ -344,7 +346,7 @@ func (p *Planner) steer(r *round, changed bool) {
 func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []Proposal {
 	n := &p.notes[s.position]
 	n.limit, n.overrides, n.accounts = s.view.Limit, countOverrides(&s.view, r.now.Minute()), len(s.view.Ledger.Accounts)
-	n.silentHubs = s.view.silentHubs(r.now.Minute())
+	n.silentHubs, n.lull = s.view.silentHubs(r.now.Minute()), lull{}
 	wishes := r.wishes(s, all)
 	n.passedOver, n.crowded = n.passedOver[:0], false
 	for i, m := range s.members {

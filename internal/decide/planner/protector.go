@@ -90,7 +90,8 @@ func (c *Crew) FreeBy(position int) protocol.Minute {
 
 // turnNotes is what a protector remembers of one transformer.
 type turnNotes struct {
-	touched bool
+	// waits means that its devices have plans to answer, so that this turn has nothing to read there.
+	touched, waits bool
 	// The rest is about wishes that the ledger had no room for. The forecast has no room made by batteries.
 	left     []compile.Wish
 	forecast ledger.Booking
@@ -202,6 +203,10 @@ func (p *protector) replan(problem Problem, proposals []Proposal) []Proposal {
 			if len(p.notes[position].left) > 0 { // its turns are half changed
 				p.notes[position].left, p.watches[position].alerted, p.alerted = nil, true, true
 			}
+			continue
+		}
+		if n := &p.notes[position]; n.waits && !looks {
+			n.touched = false
 			continue
 		}
 		problem.Section.Read(position, &p.view)

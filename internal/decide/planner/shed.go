@@ -42,9 +42,10 @@ func (c *Crew) Retry() {
 func (c *Crew) Due(problem Problem) (due Reading) {
 	problem = problem.less(c.gifts)
 	due = c.protector.due(problem)
+	due.leaveUnread(func(position int) bool { return c.protector.notes[position].waits })
 	c.each(problem, func(p *Planner, _ part, own Problem) {
 		reads := p.due(own)
-		due = Reading{due.Whole || reads.Whole, due.Trims || reads.Trims, append(due.Positions, reads.Positions...), append(due.Checks, reads.Checks...)}
+		due = Reading{due.Whole || reads.Whole, due.Trims || reads.Trims, append(due.Positions, reads.Positions...), append(due.Checks, reads.Checks...), due.Waiting || reads.Waiting}
 	})
 	return due
 }

@@ -45,10 +45,20 @@ type Reading struct {
 	Whole, Trims bool
 	// Positions are the transformers to attend to, and Checks those whose bookings are to be checked.
 	Positions, Checks []int
+	// Waiting means that others are touched, and are left unread while they wait. They are owed a turn all the same, which may find that over.
+	Waiting bool
 }
 
-// Any reports whether there is anything to read, and so any planning to do.
-func (r Reading) Any() bool { return r.Whole || r.Trims || len(r.Positions)+len(r.Checks) > 0 }
+// Any reports whether there is any planning to do.
+func (r Reading) Any() bool {
+	return r.Whole || r.Trims || r.Waiting || len(r.Positions)+len(r.Checks) > 0
+}
+
+func (r *Reading) leaveUnread(waits func(position int) bool) {
+	touched := len(r.Positions)
+	r.Positions = slices.DeleteFunc(r.Positions, waits)
+	r.Waiting = len(r.Positions) < touched
+}
 
 // Snapshot copies just that much of a section. It serves for Solve alone.
 func (r Reading) Snapshot(section Section) *Snapshot {

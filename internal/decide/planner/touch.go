@@ -45,6 +45,8 @@ func (p *Planner) attend(proposals []Proposal, problem Problem, position int) []
 			return proposals
 		}
 		proposals = p.replanSite(proposals, problem, position, upset)
+	} else if !rested && !n.crowded {
+		n.idleIn = now.Minute()
 	}
 	if n.touched = !rested || len(proposals) > before || n.crowded && newcomers > 0; n.touched {
 		return proposals

@@ -28,10 +28,10 @@ type leaver struct {
 func (r *Reconciler) leavers() (reachable, silent []*leaver) {
 	for i := range r.ledger.Accounts {
 		old := r.changeable(i)
-		if old == nil {
+		slot := r.ledger.Accounts[i].Slot
+		if old == nil || !r.unmet(slot).Any() {
 			continue
 		}
-		slot := r.ledger.Accounts[i].Slot
 		p := r.State.Permit(slot, r.Now)
 		for _, excess := range p.Outside(nil, r.State.Account(slot), old, r.Now) {
 			l := r.leaver(i, excess, p.Borne())

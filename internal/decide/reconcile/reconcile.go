@@ -31,6 +31,8 @@ type Street struct {
 	Now         protocol.Minute
 	// Silent reports whether a device is out of touch.
 	Silent func(grid.Slot) bool
+	// Unmet, unless it is nil, takes the place of State.Unmet, for a caller that remembers its answers.
+	Unmet func(grid.Slot) shard.Unmet
 	// RunsStrips, unless it is nil, reports whether a heater's turns must cover its strips.
 	RunsStrips func(grid.Slot) bool
 	// Leeway, unless it is nil, returns that of a timed thermostat.
@@ -80,11 +82,28 @@ func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 		if a.Departed || r.overridden(a) {
 			continue
 		}
-		if unmet := r.State.Unmet(a.Slot, r.Now); unmet.Any() || squeezed && r.turnAtRisk(a) || slices.Contains(exporting, i) {
+		if unmet := r.unmet(a.Slot); unmet.Any() || squeezed && r.turnAtRisk(a) || slices.Contains(exporting, i) {
 			marks = append(marks, Mark{a.Slot, unmet.Events, unmet.Excluded, unmet.TooDeep, !unmet.Any() && !r.State.SqueezedByChange(r.Transformer, r.Now)})
 		}
 	}
 	return marks
+}
+
+func (r *Reconciler) unmet(slot grid.Slot) shard.Unmet {
+	if r.Unmet != nil {
+		return r.Unmet(slot)
+	}
+	return r.State.Unmet(slot, r.Now)
+}
+
+// needsPlan reports whether some change has yet to be made in a device's newest plan. If not, only its answer can be wanting.
+func (r *Reconciler) needsPlan(a ledger.Account) bool {
+	plan := a.Newest()
+	if a.Departed || plan == nil || !r.unmet(a.Slot).Any() {
+		return false
+	}
+	p := r.State.Permit(a.Slot, r.Now)
+	return len(p.Outside(nil, &a, plan, r.Now)) > 0 || r.State.TooDeep(a.Slot, plan, r.Now) || r.State.AllowedPickup(&a, plan, r.Now) != plan.Pickup
 }
 
 // overridden reports whether a device's resident has freed it until every cut, protecting turn and standby that it may hold is over,
@@ -103,7 +122,9 @@ func (r *Reconciler) overridden(a *ledger.Account) bool {
 
 // Withdraw returns the next wave, in rising order of account. Its plans have no version yet.
 func (r *Reconciler) Withdraw(street Street) (grants []ledger.Grant) {
-	r.Street = street
+	if r.Street = street; !r.State.Squeezed(r.Transformer, r.Now) && !slices.ContainsFunc(r.Transformer.Ledger.Accounts, r.needsPlan) {
+		return nil // as it mostly is while a silent device keeps a transformer on the list
+	}
 	r.open()
 	reachable, silent := r.leavers()
 	waiting := r.letGo(reachable)
@@ -130,7 +151,7 @@ func (r *Reconciler) Withdraw(street Street) (grants []ledger.Grant) {
 func (r *Reconciler) repeatPlans() {
 	for i := range r.ledger.Accounts {
 		switch a, old := &r.ledger.Accounts[i], r.changeable(i); {
-		case old == nil || r.draft.Tried(i) != nil:
+		case old == nil || r.draft.Tried(i) != nil || !r.unmet(a.Slot).Any():
 		case r.State.TakenBack(a, r.Now):
 			held := cmp.Or(a.Acknowledged(), new(protocol.Plan))
 			r.try(i, r.successor(i, held, held.Caps))

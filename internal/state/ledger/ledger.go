@@ -57,7 +57,7 @@ func (l *Ledger) ForgetOldPeaks(replaced *Headroom, now protocol.Minute) {
 
 // passedPeak brings PassedPeak up to date. The evening's peak still counts while its homes recover at night.
 func (l *Ledger) passedPeak(now protocol.Minute) protocol.Watts {
-	if l.End() <= now {
+	if !l.InForce(now) {
 		return 0
 	}
 	return max(l.PassedPeak, l.Headroom.peakBefore(now))
@@ -141,6 +141,16 @@ func (l *Ledger) End() protocol.Minute {
 		end = max(end, l.Accounts[i].End())
 	}
 	return end
+}
+
+// InForce reports whether End is after now. It seldom has to read more than one plan.
+func (l *Ledger) InForce(now protocol.Minute) bool {
+	for i := range l.Accounts {
+		if l.Accounts[i].End() > now {
+			return true
+		}
+	}
+	return false
 }
 
 // Bookkeeper checks and enters bookings. It holds only working memory, so one

@@ -32,11 +32,11 @@ func (s *State) Withdrawable(l *ledger.Ledger, t *Transformer, forecast *ledger.
 
 // Squeezed reports whether room has been taken from under a transformer's plans, by a derating or by load that came with no booking.
 func (s *State) Squeezed(t *Transformer, now protocol.Minute) bool {
-	return t.StrayedUntil > now && t.Ledger.End() > now || s.SqueezedByChange(t, now)
+	return t.StrayedUntil > now && t.Ledger.InForce(now) || s.SqueezedByChange(t, now)
 }
 
 // SqueezedByChange is Squeezed for what operators have done.
 func (s *State) SqueezedByChange(t *Transformer, now protocol.Minute) bool {
 	released := func(a ledger.Account) bool { return !a.Departed && s.Devices[a.Slot].ReleasedUntil > now }
-	return t.Ledger.End() > now && (t.Limit < t.BookedLimit || t.UnbookedUntil > now || slices.ContainsFunc(t.Ledger.Accounts, released))
+	return (t.Limit < t.BookedLimit || t.UnbookedUntil > now || slices.ContainsFunc(t.Ledger.Accounts, released)) && t.Ledger.InForce(now)
 }

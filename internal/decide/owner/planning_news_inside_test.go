@@ -1,0 +1,27 @@
+package owner
+
+import (
+	"fmt"
+	"reflect"
+)
+
+// UpsetAll has the owner work everything out afresh.
+func (o *Owner) UpsetAll() { o.upsets++ }
+
+// StaleFinding describes something that the owner remembers of a device and that is no longer so, or returns nil.
+func (o *Owner) StaleFinding() error {
+	for index, t := range o.state.Transformers {
+		for i, f := range o.findings(int32(index)).unmet {
+			if slot := t.Ledger.Accounts[i].Slot; f.known && !reflect.DeepEqual(f.Unmet, o.state.Unmet(slot, o.commandTime().Minute())) {
+				return fmt.Errorf("slot %d is remembered as %+v", slot, f.Unmet)
+			}
+		}
+	}
+	return nil
+}
+
+// LeavesUnread reports whether an errand that has just begun is a planner's turn, in which some transformer waits.
+func (o *Owner) LeavesUnread(e *Errand) bool {
+	s := e.books
+	return s != nil && e == s.replanning && s.due(s.replanProblem(nil, s.admitted(0), nil)).Waiting
+}

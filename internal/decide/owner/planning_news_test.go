@@ -1,0 +1,93 @@
+package owner_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+var newsSeeds = flag.Uint64("news-seeds", 6, "how many drawn changes are played with and without waiting for answers")
+
+// playWaves changes a cut on a tight street with slow links, and upsets its waves at random. It returns the plans that
+// had been sent by the end of each minute, and how many of the planner's turns left the street unread.
+func playWaves(t *testing.T, seed uint64, eachTick func(*owner.Owner)) (sent []map[string][]protocol.Plan, unread int) {
+	const homes = 24
+	dice := rand.New(rand.NewPCG(seed, 92))
+	r := newSilentRig(t, 1, homes, func(f *grid.Fleet) { f.Transformers[0].Limit = homes * 3000 })
+	r.addAppliances(grid.WaterHeater, r.homes[:homes/3])
+	r.run(20)
+	if seed%2 == 1 {
+		r.setLimit(homes * 4000)
+		r.protect(r.standingOrder())
+	}
+	order := r.order(1)
+	order.End, order.AskPerHome = r.minute(190), 500
+	r.reserve(order)
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	r.run(1 + dice.IntN(70))
+	r.each(func(h *home) { h.lag = tick * protocol.Millis(dice.IntN(5)) })
+	r.beforeTick = eachTick
+	r.owner.SetAside(func(e *owner.Errand) {
+		if e.Begin(r.now); r.owner.LeavesUnread(e) {
+			unread++
+		}
+		(&slowHost{r: r}).work(e)
+	})
+	order.Revision, order.End = 2, max(order.Start, r.minute(protocol.Minute(dice.IntN(2)*20)))
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	upsets := []func(*home){
+		func(h *home) { r.edit(h, func(row *grid.Home) { row.Medical = true }) },
+		func(h *home) { r.edit(h, func(row *grid.Home) { row.FloorBelow = 100 }) },
+		func(h *home) { h.heater.Override(r.timer(), 0) },
+		func(h *home) { h.deaf, h.mute = true, true },
+		func(h *home) { h.deaf = true },
+		func(*home) { r.each(func(h *home) { h.deaf, h.mute = false, false }) },
+		func(*home) { r.setLimit(homes * protocol.Watts(2400+dice.IntN(900))) },
+	}
+	for range 15 {
+		upset, h, wait := upsets[dice.IntN(len(upsets))], r.homes[dice.IntN(homes)], dice.IntN(9)
+		for i := range int(protocol.OneMinute / tick) {
+			if r.step(); i == wait {
+				upset(h)
+			}
+		}
+		plans := map[string][]protocol.Plan{}
+		for device, all := range r.sent {
+			for _, plan := range all {
+				plans[device] = append(plans[device], *plan)
+			}
+		}
+		sent = append(sent, plans)
+	}
+	return sent, unread
+}
+
+func TestWaitingForAnswersDelaysNoPlan(t *testing.T) {
+	var spared int
+	for seed := range *newsSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			got, unread := playWaves(t, seed, func(o *owner.Owner) {
+				if err := o.StaleFinding(); err != nil {
+					t.Fatal(err)
+				}
+			})
+			want, always := playWaves(t, seed, (*owner.Owner).UpsetAll)
+			for minute := range want {
+				if !reflect.DeepEqual(got[minute], want[minute]) {
+					t.Fatalf("after %d minutes, the plans sent are not those of an owner that takes everything for an upset", minute+1)
+				}
+			}
+			spared += unread - always
+		})
+	}
+	if spared <= 0 {
+		t.Error("waiting spared no reading")
+	}
+}
