@@ -75,6 +75,26 @@ type row struct {
 	Value []byte `wire:"2"`
 }
 
+// bulk is a little more than an answer's copy or entries take. A buffer that grew to that in steps would cost five times as much.
+func (a *answer) bulk() (bytes int) {
+	const framing = 48
+	for _, e := range a.Entries {
+		bytes += framing + len(e.Data)
+	}
+	if c := a.Copy; c != nil {
+		for _, piece := range c.State {
+			bytes += framing + len(piece)
+		}
+		for _, r := range c.Rows {
+			bytes += framing + len(r.Key) + len(r.Value)
+		}
+		for _, loan := range c.Loans {
+			bytes += framing + len(loan.Patch.Columns)
+		}
+	}
+	return bytes
+}
+
 // tail is the entries that end with the last one applied.
 type tail struct {
 	entries []fedEntry

@@ -79,7 +79,9 @@ func without(claims []*claim, c *claim) []*claim {
 }
 
 // aheadOfPlanning does a step of a takeover on a processor that planners have given up for it. While a shard has no owner, nothing of it can be planned.
+// Views give way too, since they would otherwise keep half of the processors.
 func (g *Shard) aheadOfPlanning(ctx context.Context, step func()) {
+	defer g.host.viewers.narrow()()
 	c := g.host.processors.claim(g.id, func() owner.Rank { return owner.Safety - 1 }, 0)
 	defer g.host.processors.release(c)
 	if g.host.await(ctx, c.granted) == nil {

@@ -17,6 +17,8 @@ type line struct {
 	running, queued []*Shard
 	// pressing counts those at the head of the queue that have an event to see to.
 	pressing int
+	// narrowed counts those who have asked that only one go ahead at a time.
+	narrowed int
 }
 
 // admit reports whether a shard may go ahead now. If not, it is woken when that may have changed.
@@ -49,8 +51,20 @@ func (l *line) leave(g *Shard) {
 	l.fill(g)
 }
 
+// narrow lets only one shard go ahead at a time, until widen is called.
+func (l *line) narrow() (widen func()) {
+	add := func(n int) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.narrowed += n
+		l.fill(nil)
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
 func (l *line) fill(awake *Shard) {
-	for len(l.queued) > 0 && len(l.running) < l.places {
+	for len(l.queued) > 0 && len(l.running) < l.places && (l.narrowed == 0 || len(l.running) == 0) {
 		next := l.queued[0]
 		l.running, l.queued, l.pressing = append(l.running, next), l.queued[1:], max(0, l.pressing-1)
 		if next != awake {

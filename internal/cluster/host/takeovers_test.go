@@ -33,3 +33,16 @@ func TestShardsWaitForATakeoverUnlockedAndThoseWithEventsGoFirst(t *testing.T) {
 		reading = next
 	}
 }
+
+func TestViewsKeepToOneProcessorDuringATakeover(t *testing.T) {
+	h := New(Surroundings{Shards: 3, Scheduler: sched.Machine{}, Clock: stoppedClock(1), Viewers: 4})
+	first, second := h.shards[1], h.shards[2]
+	h.shards[0].aheadOfPlanning(t.Context(), func() {
+		if !h.viewers.admit(first, false) || h.viewers.admit(second, false) {
+			t.Error("just one shard should work on views")
+		}
+	})
+	if len(second.wake) == 0 || !h.viewers.admit(second, false) {
+		t.Error("the other was not woken afterwards")
+	}
+}

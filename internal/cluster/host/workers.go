@@ -142,7 +142,7 @@ func (h *Host) HandleWorker(ctx context.Context, name string, request []byte) ([
 	if err != nil {
 		a.Err = *public(err)
 	}
-	return wire.Append(nil, &a), nil
+	return wire.Append(make([]byte, 0, a.bulk()), &a), nil
 }
 
 func (h *Host) noteCheckIn(name, address string) {
