@@ -17,7 +17,7 @@ func AskRests(r *control.Retarget, move *control.Move) *owner.Query {
 
 // Divide answers a new target, and shares it among the sections, minute by minute. On top of the target, they make up for any drag.
 // Where it is lower, each gives up the same share of its promise. Where it is higher, each adds the same share of what it has to spare.
-// A section that can no longer give its promise keeps it, and the others keep as much in hand.
+// A section that can no longer give its promise keeps it, and the others keep as much in hand. So they do for one that takes some of the cut back.
 func Divide(move *control.Move, sections []owner.SectionRest) (control.Target, []shard.TargetPart) {
 	for i := range sections {
 		move.Postpone(sections[i].From)
@@ -57,10 +57,11 @@ func flatten(move *control.Move, sections []owner.SectionRest) (*control.Move, [
 }
 
 func divide(move *control.Move, sections []owner.SectionRest) (control.Target, []shard.TargetPart) {
-	var drag commitment.Watts
+	var drag, takes commitment.Watts
 	parts, unfit := make([]commitment.Profile, len(sections)), make([]commitment.Profile, len(sections))
 	for i := range sections {
 		parts[i], unfit[i], drag = sections[i].Within(move.Rest), sections[i].Unfit, drag+sections[i].Drag
+		takes += sections[i].Takes
 	}
 	kept := move.Kept()
 	wanted := kept.Plus(commitment.Flat(move.Rest, drag))
@@ -79,7 +80,7 @@ func divide(move *control.Move, sections []owner.SectionRest) (control.Target, [
 		}
 		spare[i] = most[i].Over(parts[i])
 	}
-	answer := move.Answer(total(most).Lowest(move.Raised) - drag)
+	answer := move.Answer(total(most).Lowest(move.Raised) - drag - takes)
 	if answer.Admitted == 0 {
 		return answer, nil
 	}

@@ -138,6 +138,10 @@ func TestATargetIsDivided(t *testing.T) {
 			a: owner.SectionRest{Promised: 100e3, Most: 70e3}, b: owner.SectionRest{Promised: 100e3, Most: 150e3}, asked: 300e3,
 			admitted: halves(220e3, 220e3), want: parts{{Transformer: "a", Promised: 100e3}, {Transformer: "b", Promised: 120e3}},
 		},
+		"and what one takes back as its homes catch up": {
+			a: owner.SectionRest{Takes: 9e3}, b: owner.SectionRest{Promised: 40e3, Most: 62e3}, asked: 100e3,
+			admitted: halves(53e3, 53e3), want: parts{{Transformer: "b", Promised: 53e3}},
+		},
 		"a lower target moves no kW to another feeder": {
 			a: owner.SectionRest{Steps: halves(70e3, 0)}, b: owner.SectionRest{Steps: halves(0, 70e3)}, asked: 60e3,
 			admitted: halves(60e3, 60e3), want: parts{{Transformer: "a", Steps: halves(60e3, 0)}, {Transformer: "b", Steps: halves(0, 60e3)}},

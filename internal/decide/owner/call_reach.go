@@ -21,6 +21,8 @@ type reach struct {
 	most   protocol.Watts
 	from   protocol.Minute
 	sizing *planner.Sizing
+	// takes is as in a SectionRest.
+	takes commitment.Watts
 	// revisions is as otherRevisions gave it.
 	revisions int32
 	// stale means that something had changed under it in the minute checkedIn, or before.
@@ -68,7 +70,11 @@ func (s *section) seekReach(errand *Errand, e *shard.Event, from protocol.Minute
 	setPromise(&planned, e.Promised(s.index), rest)
 	problem := s.problemFor(errand, planned)
 	problem.Sized = sized
-	return found, func() { found.most, found.sizing = planner.Reach(problem, planned) }
+	return found, func() {
+		if found.most, found.sizing = planner.Reach(problem, planned); found.most == 0 {
+			found.takes = planner.TakesBack(problem, planned, rest.From)
+		}
+	}
 }
 
 func (s *section) keepReach(found *reach) {
@@ -110,5 +116,5 @@ func (s *section) roomUp(e *shard.Event) commitment.Watts {
 		return 0
 	}
 	promised, _ := e.Promised(s.index).Within(commitment.Span{From: from, Until: e.End}).Peak()
-	return commitment.Watts(r.most) - promised
+	return commitment.Watts(r.most) - r.takes - promised
 }

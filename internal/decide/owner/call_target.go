@@ -29,6 +29,8 @@ type SectionRest struct {
 	Transformer string
 	// Each of these is for the worst minute. Most is under Promised if it could not promise as much again. Drag is as in a commitment.
 	Promised, Most, Drag commitment.Watts
+	// Takes is what its homes will draw above their baselines as they catch up, if a raise was planned and it has nothing for that.
+	Takes commitment.Watts `json:",omitempty"`
 	// From is the first minute of Most, if it has planned a raise. That is later than was asked if the clock has moved on meanwhile.
 	From protocol.Minute `json:",omitempty"`
 	// Steps is its promise in each minute, and Unfit the part of that which passes the nameplates of the devices that it may still hold.
@@ -117,7 +119,7 @@ func (s *section) rest(e *shard.Event, span commitment.Span, planned *reach) Sec
 	rest.Promised, rest.Unfit = rest.Steps.Lowest(span), rest.Steps.Over(commitment.Flat(span, s.owner.state.Resources(span, s.members...).Rated))
 	rest.Drag, _ = e.Commitment(s.index).Drag.Within(span).Peak()
 	if rest.Most = rest.Promised; planned != nil {
-		rest.Most, rest.From = commitment.Watts(planned.most), planned.from
+		rest.Most, rest.Takes, rest.From = commitment.Watts(planned.most), planned.takes, planned.from
 	}
 	return rest
 }

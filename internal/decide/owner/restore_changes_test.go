@@ -77,3 +77,34 @@ func TestALowerTargetComesIntoForceAfterARestore(t *testing.T) {
 		})
 	}
 }
+
+func TestARaiseCountsWhatAWaitingFeederTakesBack(t *testing.T) {
+	t.Parallel()
+	r := newTown(t)
+	order := r.admit(1, 10, 50, 400, func(o *shard.Order) { o.CeilingPct = 100 })
+	r.run(15)
+	for street := 0; street < 10; street += 2 { // those of the first feeder
+		r.homes[20*street].deaf, r.homes[20*street].mute = true, true
+	}
+	r.run(3)
+	r.backUp()()
+	r.run(5)
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: r.moved(1, 60)})
+	r.run(int(order.End + 5 - r.minute(0)))
+	rests := r.ask(r.raising()).View.Rests
+	var took float64
+	for range 5 {
+		drawn := func() (wattHours float64) {
+			for i, h := range r.homes {
+				wattHours += h.drawn * float64(1-i/20%2)
+			}
+			return wattHours
+		}
+		before := drawn()
+		r.run(10)
+		took = max(took, 6*(drawn()-before)-townDraw/2)
+	}
+	if waiting := rests[0]; took <= 0 || float64(waiting.Takes-waiting.Most) < took || waiting.Takes > townDraw/8 || rests[1].Takes != 0 {
+		t.Errorf("the waiting feeder takes back up to %.0f W, and a raise is told %+v", took, rests)
+	}
+}

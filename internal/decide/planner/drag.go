@@ -4,11 +4,24 @@ import (
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/protocol"
 )
 
 // Drag returns what is now expected of an admitted order's Offer.Drag, if its section has promised it nothing. The problem has the other orders.
 func Drag(p Problem, order Ask) commitment.Profile {
 	return around(partFor(p.Section, p.Asks, &order, max(p.Now.Minute(), order.Start)).of(p), order).drag(order)
+}
+
+// TakesBack returns by how much an admitted order's transformers are expected to pass their baselines in the worst minute of its cut from a minute on.
+// They do if they can give it no more, and are catching up from its earlier minutes. The problem has the other orders.
+func TakesBack(p Problem, order Ask, from protocol.Minute) commitment.Watts {
+	n := around(partFor(p.Section, p.Asks, &order, from).of(p), order)
+	r := n.round(n.with(order))
+	defer r.close()
+	r.addAll()
+	r.simulate(allocate.Afresh)
+	most, _ := r.excess(&order).Within(commitment.Span{From: from, Until: order.End}).Peak()
+	return most
 }
 
 // drag returns by how much an order's transformers pass their baselines in its cut, for the sake of other orders, if it gets nothing of them.
