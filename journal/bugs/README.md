@@ -67,7 +67,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel held preheated homes for hours, with room to spare](preheated_homes_held_with_room_to_spare.md)
 - [Preheated homes that read in whole degrees are underreported](preheated_whole_degree_homes_underreported.md)
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
-- [After a restore, a raise is admitted for more than is given](raise_after_restore_counts_waiting_feeder.md)
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
 - [A disk that is rolled back across the authority's rotation never catches up](rotation_strands_rolled_back_server.md)
@@ -78,7 +77,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
-- [Minutes that a stand-in measures stay wrongly paid after the models return](stand_in_underpays_cut.md)
 - [An OpenADR standby can hold homes again for an event that was cancelled](standby_holds_cancelled_homes.md)
 - [With whole-degree thermostats, a steered cut is misreported](steered_cut_of_coarse_inverters_misreported.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
@@ -979,6 +977,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A session that is stopped while its charger is cut off is begun again](queued_stop_is_restarted.md)
 - [A crash just after an order undoes an override](quick_override_is_undone.md)
 - [A stray comma moved a medical flag into the notes](ragged_row_loses_medical_flag.md)
+- [After a restore, a raise was admitted for more than was given](raise_after_restore_counts_waiting_feeder.md)
 - [A kept figure held raises down](raise_capped_by_kept_figure.md)
 - [A raise could be admitted while the time was in doubt](raise_on_unwitnessed_time.md)
 - [A raise was promised on homes that tomorrow's event had used up](raise_promises_homes_of_later_event.md)
@@ -1316,6 +1315,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A hub whose log stalls freezes, and no program exits on an error meanwhile](stalled_log_freezes_hub.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
 - [A stand-in made rows final that were waiting for house meters](stand_in_ends_wait_for_meters.md)
+- [Minutes that a stand-in measures stayed wrongly paid after the models returned](stand_in_underpays_cut.md)
 - [A winter in standard time was refused, with no cause](standard_time_winter_is_refused.md)
 - [A bridge that started from a copy blamed the residents](standby_copy_blames_residents.md)
 - [Clocks that were all ahead for seven days made retention erase recent events](standing_gap_erases_record.md)

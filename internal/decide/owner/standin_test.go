@@ -2,13 +2,13 @@ package owner_test
 
 import (
 	"errors"
+	"math"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
-	"northmere.example/rebound/internal/verify/knownbug"
 )
 
 // standIn is failOver to an owner that cannot read the models of elm.
@@ -70,9 +70,9 @@ func TestAStandInSavesOnlySoundFeedersWhoseMembersAreUnchanged(t *testing.T) {
 	}
 }
 
-func TestAStandInIsKnownToMismeasureACut(t *testing.T) {
+func TestACutThatAStandInMeasuredIsPaidAsByASoundOwner(t *testing.T) {
 	t.Parallel()
-	pay := func(takeOver func(*rig)) (paid, held float64) {
+	pay := func(takeOver func(*rig)) float64 {
 		r := newRig(t, 1, 5)
 		r.run(180)
 		r.call(1)
@@ -81,9 +81,9 @@ func TestAStandInIsKnownToMismeasureACut(t *testing.T) {
 		r.run(42)
 		r.failOver()
 		r.run(30)
-		return r.settledKWh(), r.heldKWh()
+		return r.settledKWh()
 	}
-	sound, _ := pay((*rig).failOver)
-	paid, held := pay((*rig).standIn)
-	knownbug.Expect(t, "stand_in_underpays_cut", held == 0 && paid < 0.97*sound, "%.2f kWh is paid for and %.2f held, where a sound owner gives %.2f", paid, held, sound)
+	if sound, paid := pay((*rig).failOver), pay((*rig).standIn); math.Abs(paid/sound-1) > 0.03 {
+		t.Errorf("%.2f kWh is paid for, where a sound owner gives %.2f", paid, sound)
+	}
 }

@@ -128,6 +128,8 @@ type poster struct {
 	sheet *sheet
 	// If only is set, nothing is posted but its share, and that goes to into.
 	only, into *account
+	// guesses says that its baselines are a stand-in's, and are to be mended.
+	guesses bool
 
 	transformer string
 	guestIn     []protocol.EventID
@@ -215,6 +217,9 @@ func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certa
 	}
 	if p.entry.isOut(m) {
 		return
+	}
+	if p.guesses {
+		p.noteGuess(m, part, baseline, actual)
 	}
 	if p.aside {
 		baseline = actual

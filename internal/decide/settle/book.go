@@ -271,7 +271,10 @@ func (b *Book) Anchor(held forecast.Held) (feeder string, found bool) {
 
 func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 	s.byHome = nil
-	p, opening, loads := poster{sheet: s}, s.opening(), make([]loadSum, len(s.accounts))
+	p, opening, loads := poster{sheet: s, guesses: s.standsIn()}, s.opening(), make([]loadSum, len(s.accounts))
+	if !p.guesses {
+		b.mendGuesses(s)
+	}
 	for _, a := range s.accounts {
 		if a.confirmed = s.through; !a.final && s.through > a.Start {
 			_, a.gas = s.undrawn(a)

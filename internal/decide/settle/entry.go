@@ -85,6 +85,8 @@ type entry struct {
 
 	rows   []row   `wire:"12"`
 	traces []trace `wire:"3402,since7"`
+	// guesses are in order.
+	guesses []guess `wire:"8770,since8"`
 }
 
 // house is a forecast.House. The models go on guessing at a silent one, so only the entry knows how its gap began.

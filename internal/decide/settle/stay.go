@@ -52,7 +52,7 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, ope
 			last.left, last.ending = s.through.Start(), true
 		}
 		*e = *last
-		e.traces = nil
+		e.traces, e.guesses = nil, nil
 		e.since, e.left, e.rows, e.guestIn, e.passedOn, e.ending, last.passedOn = last.left, 0, nil, nil, false, false, true
 	case !here && e.takeOver(s, facts):
 	case arrived > since.Start():

@@ -23,6 +23,7 @@ func WireMessages() []wire.Message {
 		new(entry),
 		new(figure),
 		new(freeze),
+		new(guess),
 		new(house),
 		new(houseMeter),
 		new(mark),
@@ -1069,6 +1070,16 @@ func (m *entry) WriteWire(w *wire.Writer) {
 			w.Bool(4150, bool(m.byWatts))
 		}
 	}
+	if w.Has(8) {
+		if len(m.guesses) > 0 {
+			for i := range m.guesses {
+				at := w.Begin(8770)
+				m.guesses[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1156,6 +1167,11 @@ func (m *entry) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 4150:
 			wire.ReadBool(r, &m.byWatts)
+		case 8770:
+			next := wire.Next(r, &m.guesses)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1196,6 +1212,7 @@ func (m *entry) ClearWire() {
 	wire.Zero(&m.rated)
 	wire.Zero(&m.traces)
 	wire.Zero(&m.byWatts)
+	wire.Zero(&m.guesses)
 }
 
 // FinishWire is for package wire.
@@ -1287,6 +1304,60 @@ func (m *freeze) ClearWire() {
 	wire.Zero(&m.least)
 	wire.Zero(&m.even)
 	wire.Zero(&m.until)
+}
+
+// WriteWire is for package wire.
+func (m *guess) WriteWire(w *wire.Writer) {
+	if m.from != 0 {
+		w.Int(1, int64(m.from))
+	}
+	if m.until != 0 {
+		w.Int(2, int64(m.until))
+	}
+	if m.booked != 0 {
+		w.Float32(3, float32(m.booked))
+	}
+	if m.baseline != 0 {
+		w.Float32(4, float32(m.baseline))
+	}
+	if m.actual != 0 {
+		w.Float32(5, float32(m.actual))
+	}
+	if m.drawn != 0 {
+		w.Float32(6, float32(m.drawn))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *guess) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.from)
+		case 2:
+			wire.ReadInt(r, &m.until)
+		case 3:
+			wire.ReadFloat32(r, &m.booked)
+		case 4:
+			wire.ReadFloat32(r, &m.baseline)
+		case 5:
+			wire.ReadFloat32(r, &m.actual)
+		case 6:
+			wire.ReadFloat32(r, &m.drawn)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *guess) ClearWire() {
+	wire.Zero(&m.from)
+	wire.Zero(&m.until)
+	wire.Zero(&m.booked)
+	wire.Zero(&m.baseline)
+	wire.Zero(&m.actual)
+	wire.Zero(&m.drawn)
 }
 
 // WriteWire is for package wire.

@@ -10,17 +10,16 @@ import (
 
 // unexpected are the open bugs that no test marks as expected, each with the reason.
 var unexpected = map[string]string{
-	"cancel_waits_for_the_time.md":                 "its test requires the wait, since no safe fix is known",
-	"ceiling_and_no_holdout_not_shown.md":          "its test covers only the part that is mended",
-	"deep_cold_report_off_again.md":                "the one seed of its test that fails is marked for three_reports_are_further_out",
-	"full_size_failures_not_traced.md":             "it has not been made to show",
-	"half_delivered_gives_less.md":                 heldToRecord,
-	"home_leaving_stand_in_loses_model.md":         "it was found by reading, and no test has been written",
-	"late_recoveries.md":                           heldToRecord,
-	"night_58_overloads_after_two_outages.md":      "it shows in one of the drawn nights, which are judged by their rates",
-	"raise_after_restore_counts_waiting_feeder.md": "it was seen with real processes, and no test has been written",
-	"rotation_strands_rolled_back_server.md":       "it was seen with real processes, and no test has been written",
-	"second_peak_misses_its_guards.md":             heldToRecord,
+	"cancel_waits_for_the_time.md":            "its test requires the wait, since no safe fix is known",
+	"ceiling_and_no_holdout_not_shown.md":     "its test covers only the part that is mended",
+	"deep_cold_report_off_again.md":           "the one seed of its test that fails is marked for three_reports_are_further_out",
+	"full_size_failures_not_traced.md":        "it has not been made to show",
+	"half_delivered_gives_less.md":            heldToRecord,
+	"home_leaving_stand_in_loses_model.md":    "it was found by reading, and no test has been written",
+	"late_recoveries.md":                      heldToRecord,
+	"night_58_overloads_after_two_outages.md": "it shows in one of the drawn nights, which are judged by their rates",
+	"rotation_strands_rolled_back_server.md":  "it was seen with real processes, and no test has been written",
+	"second_peak_misses_its_guards.md":        heldToRecord,
 }
 
 const heldToRecord = "it shows in named scenarios, which are held to their records instead"
