@@ -20,7 +20,8 @@ import (
 //
 //   - passes each downlink to Receive, and calls Step at least once every Boot.Tick;
 //   - runs the errand that Next returns, after passing it to Begin;
-//   - passes what the thermostat shows to See, and each reading to Read.
+//   - passes what the thermostat shows to See, and each reading to Read;
+//   - if its cloud keeps a history, passes what WantsHistory names to Recall.
 type Timed struct {
 	Follower
 	reading Reading

@@ -90,3 +90,21 @@ func TestAConfirmedTakeBackIsAnsweredAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestATakeBackOfAnUnsureHoldIsAnsweredOnlyOnceAMissedEarlierEndHasRestarted(t *testing.T) {
+	b := &bridged{t: t}
+	b.boot()
+	hold := protocol.Hold{From: timedFrom + 10, Until: timedFrom + 200, Offset: 150}
+	b.offer(&protocol.Plan{Version: 1, AdoptBy: hold.From, CutEnd: hold.From + 30, Hold: hold, Caps: hold.Caps(3000, hold.Until+30)})
+	b.offer(nil, device.Entry{Version: 1, Hold: hold, Ref: "r"})
+	// Plan 2 was missed, and may have brought the end forward to minute 40.
+	b.Receive(b.timer, &protocol.Downlink{Plan: &protocol.Plan{Version: 3, AdoptBy: hold.From}})
+	b.See(b.timer, device.View{Asked: b.timer, Tells: true, Unsure: true, Entries: []device.Entry{{Version: 2, Hold: hold, Ref: "r"}}})
+	b.Begin(b.timer, b.Next(b.timer))
+	for _, c := range []struct{ minute, held int }{{45, 1}, {111, 3}} {
+		b.timer = protocol.Millis(c.minute) * protocol.OneMinute
+		if b.See(b.timer, device.View{Asked: b.timer, Online: protocol.Hour, Tells: true}); int(b.Held()) != c.held {
+			t.Errorf("after %d minutes it holds %d", c.minute, b.Held())
+		}
+	}
+}

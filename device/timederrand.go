@@ -133,9 +133,10 @@ func (t *Timed) Begin(timer protocol.Millis, e Errand) bool {
 
 // ruleOutMissed notes that the plan which is being written takes back the only entry, and comes straight after it.
 // No plan that was missed can then have had a later hold, so the answer need not wait out that one's restart.
+// An entry that is unsure shows only the latest end that the thermostat may have.
 func (t *Timed) ruleOutMissed(timer protocol.Millis, e Entry) {
 	next := t.memory
-	if w := &next.Writing; w.Missed && !w.Plan.Hold.Any() && w.Plan.Version == e.Version+1 && len(t.view.Entries) == 1 {
+	if w := &next.Writing; w.Missed && !w.Plan.Hold.Any() && w.Plan.Version == e.Version+1 && len(t.view.Entries) == 1 && !t.view.Unsure {
 		w.Missed, w.FirstEnd, w.LastEnd = false, min(cmp.Or(w.FirstEnd, e.Hold.Until), e.Hold.Until), max(w.LastEnd, e.Hold.Until)
 		t.commit(timer, &next)
 	}

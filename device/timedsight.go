@@ -17,6 +17,8 @@ type Sight struct {
 	// Thermostat is as in the last view.
 	Thermostat string    `json:"thermostat,omitempty"`
 	Holds      []Sighted `json:"holds,omitempty"`
+	// Unwatched are holds that are over, and may have been dismissed while no bridge could look.
+	Unwatched []Entry `json:"unwatched,omitempty"`
 	// Copied says that a bridge may have gone on from this memory. It lasts until every plan that was issued meanwhile is known.
 	Copied bool `json:"copied,omitempty"`
 	// SharedUntil is when the last change of that bridge's has landed.
@@ -56,6 +58,12 @@ func (s Sighted) is(e Entry, now protocol.Minute) bool {
 		return e.Ref == s.Ref
 	}
 	return e.Version == s.Version || e.Keeps(s.Hold, now)
+}
+
+// leaves notes what is there in the first view without it. Another bridge may have removed only some of a write's repeats, for a hold that has since ended.
+func (s *Sighted) leaves(v *View) {
+	repeated := s.Shared && slices.ContainsFunc(v.Entries, func(e Entry) bool { return e.Version == s.Version })
+	s.Replaced, s.Outdated = repeated || v.hasNewer(s.Version), repeated || s.Outdated
 }
 
 // plain reports whether it is gone, and no bridge can have removed it on account of a newer hold.
@@ -111,10 +119,15 @@ func (t *Timed) undoesDismissal(timer protocol.Millis, e Entry) bool {
 		})
 }
 
+// replaced reports whether the view is of another thermostat than the one whose holds were seen.
+func (t *Timed) replaced() bool {
+	return t.memory.Sight.Thermostat != "" && t.memory.Sight.Thermostat != t.view.Thermostat
+}
+
 // keepAbsences stores which holds the view lacks. They may have reached their own ends by the time that it can be compared.
 func (t *Timed) keepAbsences() {
 	v := &t.view
-	if name := t.memory.Sight.Thermostat; name != "" && name != v.Thermostat {
+	if t.replaced() {
 		return
 	}
 	t.mark(func(s *Sighted) {
@@ -123,7 +136,8 @@ func (t *Timed) keepAbsences() {
 		case slices.ContainsFunc(v.Entries, func(e Entry) bool { return s.is(e, 0) }):
 			s.AbsentAt = 0
 		case s.AbsentAt == 0:
-			s.AbsentAt, s.Replaced = v.At, v.hasNewer(s.Version)
+			s.AbsentAt = v.At
+			s.leaves(v)
 		}
 	})
 }
@@ -132,7 +146,8 @@ func (t *Timed) keepAbsences() {
 func (t *Timed) compare(timer protocol.Millis) (reportNow bool) {
 	_, at := t.clock.bounds(timer)
 	now, v, before := at.Minute(), &t.view, t.memory.Sight.Holds
-	if name := t.memory.Sight.Thermostat; name != "" && name != v.Thermostat {
+	replaced := t.replaced()
+	if replaced {
 		before = nil
 	}
 	var holds []Sighted
@@ -163,16 +178,19 @@ func (t *Timed) compare(timer protocol.Millis) (reportNow bool) {
 			if s.Sudden = timer < t.suddenUntil && !s.Outdated; s.AbsentAt != 0 && v.At != 0 {
 				s.GoneAt = s.AbsentAt.Add(max(0, at.Sub(v.At))) // a slow cloud must not make it seem to have gone early
 			} else {
-				s.GoneAt, s.Replaced = at, v.hasNewer(s.Version)
+				s.GoneAt = at
+				s.leaves(v)
 			}
 			if t.explained(s) && !t.suspect(s) {
+				t.keepUnwatched(s)
 				continue
 			}
 			t.missingSince, reportNow = timer, true
 		}
 		holds = append(holds, s)
 	}
-	t.compared, t.suddenUntil = true, v.Asked+overlap
+	t.compared, t.suddenUntil, t.watchedIn = true, v.Asked+overlap, asked.Minute()
+	t.forgetUnwatched(func(e Entry) bool { return replaced || now > e.Hold.Until+historyWait })
 	t.sight(holds, v.Thermostat)
 	return t.judge(timer) || reportNow
 }

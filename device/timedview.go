@@ -71,6 +71,8 @@ type watch struct {
 	removals []removal
 	// missingSince is the timer at which a hold was last found gone, and untoldSince that of the last override that had no time.
 	missingSince, untoldSince protocol.Millis
+	// watchedIn is the last minute in which its holds are known to have been as they were last compared, or zero.
+	watchedIn protocol.Minute
 	// cloudBegan is the cloud's time when the timer read zero, or zero.
 	cloudBegan protocol.Instant
 	// suddenUntil is the timer until which no bridge can remove a hold of the last view on account of one that has landed since.

@@ -20,8 +20,8 @@ type word struct {
 	unbroken protocol.Unbroken
 	// abreast says that whatever a standby may have done before the boot is allowed for.
 	abreast bool
-	// lastRun is that of the bridge which last had this memory, if its host knows.
-	lastRun Run
+	// abreastUntil is the end of the last run that came abreast with this memory, or zero if that is not known.
+	abreastUntil protocol.Instant
 	// rivalUntil is the timer until which another bridge is taken to be running.
 	rivalUntil protocol.Millis
 }
@@ -39,15 +39,26 @@ type Run struct {
 	Until protocol.Instant `json:"until"`
 }
 
-// Follows gives the last run that had its memory. Without that, a standby is taken to have run since. It must come before any downlink.
-func (t *Timed) Follows(last Run) { t.lastRun = last }
+// Follows gives the last few runs that had its memory. Without them, a standby is taken to have run since. It must come before any downlink.
+func (t *Timed) Follows(runs []Run) {
+	at := t.memory.Sight.AbreastAt
+	if i := slices.IndexFunc(runs, func(r Run) bool { return r.From <= at && at <= r.Until }); i >= 0 {
+		t.abreastUntil = runs[i].Until
+	}
+}
 
 // share stores that another bridge may have acted on what is known here.
 func (t *Timed) share() {
-	if t.mark(func(s *Sighted) { s.Shared = true }); t.Writing() != nil && !t.memory.Writing.Shared {
+	if t.shareHolds(); t.Writing() != nil && !t.memory.Writing.Shared {
 		t.memory.Writing.Shared = true
 		t.save()
 	}
+}
+
+// shareHolds stores that another bridge may have removed any hold that was seen here. A history would not show whose doing that was.
+func (t *Timed) shareHolds() {
+	t.mark(func(s *Sighted) { s.Shared = true })
+	t.forgetUnwatched(func(Entry) bool { return true })
 }
 
 // Rival says that another bridge speaks for the thermostat too.
@@ -68,7 +79,7 @@ func (t *Timed) hear(timer protocol.Millis, d *protocol.Downlink) (reportNow boo
 		}
 	}
 	// No bridge acts without being heard. So none has, if the last report was that of a run which had every plan before it.
-	if !t.abreast && t.heard && a.HeardAt != 0 && a.HeardAt <= t.lastRun.Until && t.lastRun.From <= t.memory.Sight.AbreastAt {
+	if !t.abreast && t.heard && a.HeardAt != 0 && a.HeardAt <= t.abreastUntil {
 		t.comeAbreast(timer)
 	}
 	if reportNow = a.Version > t.memory.Held; reportNow {
@@ -134,9 +145,9 @@ func (t *Timed) allowForStandby(timer protocol.Millis, newPlan bool) {
 	if t.abreast || !t.clock.settled() {
 		return
 	}
-	if s := &t.memory.Sight; len(s.Holds) > 0 && (newPlan || t.memory.Writing.Frees) {
+	if s := &t.memory.Sight; len(s.Holds)+len(s.Unwatched) > 0 && (newPlan || t.memory.Writing.Frees) {
 		s.SharedUntil = t.clock.now(timer).Add(settleTime)
-		t.mark(func(s *Sighted) { s.Shared = true })
+		t.shareHolds()
 	}
 	if t.heard && t.awaited <= t.newestKnown() {
 		t.comeAbreast(timer)

@@ -105,7 +105,7 @@ func (b *Bridge) openAccount(folder Folder) (_ *running, err error) {
 		return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), r.store.close())
 	}
 	r.store.get(paceKey, &config.Pace)
-	r.store.get(runKey, &config.LastRun)
+	r.store.get(runsKey, &config.Runs)
 	r.account, r.replies = account.New(config), make(chan replied, config.AtOnce)
 	r.count()
 	return r, nil
@@ -167,8 +167,8 @@ func (r *running) run(ctx context.Context, upstream *relay.Client) {
 		for request := r.account.Next(timer); request != nil; request = r.account.Next(timer) {
 			requests = append(requests, request)
 		}
-		if run, changed := r.account.Run(timer); changed {
-			r.store.set(runKey, run)
+		if runs, changed := r.account.Runs(timer); changed {
+			r.store.set(runsKey, runs)
 		}
 		// A request whose time runs out here, as in a stalled disk or a paused process, is not sent late.
 		deadline := r.started.Add(r.clock.Real(timer) + max(r.clock.Real(requestTime), shortestRequest))

@@ -37,8 +37,8 @@ type store struct {
 // A copy of a file has another time of its last change, which no program can set. So a store has a file, and that file's time under a key that is no device's.
 const sealFile, sealKey = "SEAL", "\x00seal"
 
-// paceKey has the account's pace, aheadKey how far the dispatcher's clock is ahead of the host's, and runKey when the bridge last ran.
-const paceKey, aheadKey, runKey = "\x00pace", "\x00ahead", "\x00run"
+// paceKey has the account's pace, aheadKey how far the dispatcher's clock is ahead of the host's, and runsKey when the bridge has lately run.
+const paceKey, aheadKey, runsKey = "\x00pace", "\x00ahead", "\x00runs"
 
 var errLocked = errors.New("another bridge is running")
 

@@ -370,6 +370,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Downtime used up the wait for house meters](downtime_uses_up_the_wait_for_meters.md)
 - [A guard that was written wrongly in the query was dropped](dropped_parameter_makes_real_change.md)
 - [Each alarm that the receiver is slow to refuse delays all those behind it](each_slow_refusal_delays_other_alarms.md)
+- [After a rebuild, an OpenADR take-back was answered while a missed end was restarting](early_answer_frees_a_missed_restart.md)
 - [With no history, an early cut paid a shared meter twice](early_cut_overpays_shared_meter.md)
 - [A lower target that began with its cut ended the holdout](early_lower_target_ends_holdout.md)
 - [An early ruling paid rows that it never showed](early_ruling_takes_in_later_rows.md)
@@ -1061,6 +1062,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A removed home that overrode offline was paid as if it had obeyed, if its transformer changed feeder](removed_overrider_paid_after_feeder_change.md)
 - [A removed person kept a session under another spelling](removed_person_keeps_admin_session.md)
 - [After a failover in a review, a removed person kept their session for an hour](removed_person_keeps_an_hour_after_failover.md)
+- [A bridge that ran from a copy took a removed repeat of a write for an override](removed_repeat_passes_for_an_override.md)
 - [An unrelated removed row refused an import that was on its way](removed_row_refuses_other_import.md)
 - [A gate opened without a removed server that had the only copy of a change](removed_server_held_only_copy.md)
 - [A rename and then a failover lost every model of a feeder](rename_and_failover_lose_models.md)

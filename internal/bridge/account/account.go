@@ -50,8 +50,8 @@ type Config struct {
 	Members []Member
 	// Pace is as the account's last bridge had found it, or zero.
 	Pace Pace
-	// LastRun is what Run last returned to a bridge with these stores, or zero.
-	LastRun device.Run
+	// Runs is what the method of that name last returned to a bridge with these stores.
+	Runs []device.Run
 	// Epoch is the machine's time. Reports are numbered by it, so that those of two bridges interleave.
 	Epoch protocol.Instant
 	// Send takes a member's report, which is valid only during the call.
@@ -71,6 +71,7 @@ type Account struct {
 	queues
 	pace
 	health
+	histories
 }
 
 type thermostat struct {
@@ -83,6 +84,9 @@ type thermostat struct {
 	asked [2]uint64
 	// askAt is when it next asks, so as to be overheard.
 	askAt protocol.Millis
+
+	// historyAt is when its history may next be asked for.
+	historyAt protocol.Millis
 
 	// online is as its cloud last said. It needs a look while the revision that was surveyed is not the one that was read.
 	online         bool
@@ -109,7 +113,7 @@ func New(config Config) *Account {
 		if m.Copied {
 			a.thermostats[i].Copied()
 		} else {
-			a.thermostats[i].Follows(config.LastRun)
+			a.thermostats[i].Follows(config.Runs)
 		}
 		lots[i] = lot(m.Device)<<32 | uint64(i)
 	}
@@ -154,12 +158,14 @@ func (a *Account) CannotSave() { a.unsaved = true }
 // Began returns the dispatcher's time at which the timer read zero. It is zero until the dispatcher has told the time.
 func (a *Account) Began() protocol.Instant { return a.began }
 
-// Run returns this bridge's, and whether that must be stored anew with the thermostats' stores. Its end is kept a little ahead of every report.
-func (a *Account) Run(timer protocol.Millis) (_ device.Run, changed bool) {
-	if changed = a.began != 0 && a.began.Add(timer+ReportEvery) > a.run.Until; changed {
-		a.run.Until = a.began.Add(timer + 2*ReportEvery)
+// Runs returns this bridge's run and the few before it, if they must be stored anew with the thermostats' stores. Its end is kept a little ahead of every report.
+func (a *Account) Runs(timer protocol.Millis) (_ []device.Run, changed bool) {
+	const kept = 4
+	if a.began == 0 || a.began.Add(timer+ReportEvery) <= a.run.Until {
+		return nil, false
 	}
-	return a.run, changed
+	a.run.Until = a.began.Add(timer + 2*ReportEvery)
+	return append([]device.Run{a.run}, a.config.Runs[:min(kept, len(a.config.Runs))]...), true
 }
 
 // Tick makes the routine reports that have come due. A thermostat that is out of touch makes none, so that it counts as silent.

@@ -60,25 +60,35 @@ func TestNoOverrideIsMadeUpFromWhatABridgeDid(t *testing.T) {
 			r.bridges[0].stores, r.bridges[0].copied = old, true
 		},
 		"a take-back by a standby that stopped before it answered": func(r *rig, h *home) {
-			own, run := slices.Clone(r.bridges[0].stores), r.bridges[0].lastRun
+			own, runs := slices.Clone(r.bridges[0].stores), r.bridges[0].runs
 			r.release(0)
 			r.run(minutes(2))
 			r.stop(1)
-			r.bridges[0].stores, r.bridges[0].lastRun = own, run
+			r.bridges[0].stores, r.bridges[0].runs = own, runs
 		},
 		"a standby's take-back, and a short run that missed the thermostat": func(r *rig, h *home) {
-			own := slices.Clone(r.bridges[0].stores)
+			own, runs := slices.Clone(r.bridges[0].stores), r.bridges[0].runs
 			r.release(0)
 			r.run(minutes(2))
 			r.stop(1)
-			r.bridges[0].stores, r.bridges[0].lastRun = own, device.Run{From: r.now, Until: r.now.Add(minutes(1))}
+			r.bridges[0].stores, r.bridges[0].runs = own, slices.Concat(runs, []device.Run{{From: r.now, Until: r.now.Add(minutes(1))}})
+		},
+		"a copy from before one of a write's repeats was removed": func(r *rig, h *home) {
+			repeat := h.entries[0]
+			repeat.Ref = "repeat"
+			h.entries, h.revision = append(h.entries, repeat), h.revision+1
+			r.run(minutes(4))
+			r.stop(1)
+			h.entries, r.bridges[0].copied = h.entries[1:], true
+			r.moveEnd(h, 300)
+			r.moveEnd(h, 250)
 		},
 		"a copy from before a release": func(r *rig, h *home) {
-			old, run := slices.Clone(r.bridges[0].stores), r.bridges[0].lastRun
+			old, runs := slices.Clone(r.bridges[0].stores), r.bridges[0].runs
 			r.release(0)
 			r.run(minutes(10))
 			r.stop(1)
-			r.bridges[0].stores, r.bridges[0].lastRun = old, run // nothing on its host says so
+			r.bridges[0].stores, r.bridges[0].runs = old, runs // nothing on its host says so
 		},
 	} {
 		r, h := withOneHold(t, 8)
@@ -134,6 +144,42 @@ func TestARestartExcusesNoOverrideIfNoStandbyWasHeardMeanwhile(t *testing.T) {
 	if r.run(minutes(20)); h.overrides != 1 {
 		t.Errorf("%d are recorded: %s", h.overrides, h)
 	}
+}
+
+func TestEcobeesHistoryShowsAnOverrideInAnOutageThatOutlastsItsHold(t *testing.T) {
+	for name, outage := range map[string]func(*rig){
+		"the bridge": func(r *rig) { r.stop(120) },
+		"the cloud":  func(r *rig) { r.downUntil = r.now.Add(minutes(120)) },
+		"the home's link": func(r *rig) {
+			r.homes[0].offline, r.homes[1].offline = true, true
+			r.later.Add(r.now.Add(minutes(120)), func() { r.homes[0].offline, r.homes[1].offline = false, false })
+		},
+	} {
+		r := newRig(t, 1, 2, 1)
+		r.step = 5 * protocol.Second
+		withEcobee(r)
+		r.run(minutes(3))
+		r.issue(0, r.holdIn(10, 90))
+		r.issue(1, r.holdIn(10, 90))
+		r.run(minutes(20))
+		outage(r)
+		r.run(minutes(20))
+		r.dismiss(r.homes[0])
+		if r.run(minutes(140)); r.homes[0].overrides != 1 || r.homes[1].overrides != 0 {
+			t.Errorf("with %s down, %d overrides are recorded for a dismissal, and %d for none", name, r.homes[0].overrides, r.homes[1].overrides)
+		}
+	}
+}
+
+func TestAHoldThatIsWatchedToItsEndNeedsNoHistory(t *testing.T) {
+	r, _ := withOneHold(t, 8)
+	r.refuse = func(request *account.Request) (none account.Reply) {
+		if request.Recalls() {
+			t.Error("it asks for one")
+		}
+		return none
+	}
+	r.run(minutes(240))
 }
 
 func TestAnOverrideThatIsSeenBeforeTheTimeIsKnownIsRecorded(t *testing.T) {

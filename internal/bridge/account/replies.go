@@ -36,6 +36,8 @@ type Shown struct {
 	View *device.View
 	// Readings are in order, and may repeat earlier ones.
 	Readings []device.Reading
+	// History is all that comes from a request for that.
+	History []device.Moment
 }
 
 const (
@@ -127,7 +129,10 @@ func (a *Account) faultOf(timer protocol.Millis, t *thermostat) protocol.Fault {
 
 // Finish takes the reply to a request.
 func (a *Account) Finish(timer protocol.Millis, r *Request, reply Reply) {
-	a.open, a.surveying = a.open-1, false
+	if a.open, a.surveying = a.open-1, false; r.Recalls() {
+		a.takeHistories(timer, r, reply)
+		return
+	}
 	// These say nothing about the thermostats.
 	general := r.Surveys() || r.probes || reply.Fault == protocol.FaultCloudLogin || reply.Fault == protocol.FaultCloudThrottles
 	if a.keepPace(timer, r, reply, general); r.Surveys() && reply.Fault == 0 {
@@ -230,13 +235,19 @@ func (t *thermostat) countLosses(timer protocol.Millis, v *device.View) {
 }
 
 func (a *Account) takeSurvey(timer protocol.Millis, shown []Shown) {
-	a.surveyAt = timer + a.config.SurveyEvery
+	a.surveyAt, a.wanting = timer+a.config.SurveyEvery, nil
 	for i := range a.thermostats {
 		t, s := &a.thermostats[i], &shown[i]
 		if s.Fault != 0 || !s.Online {
 			t.fault, t.read = s.Fault, ""
 		}
 		t.online, t.surveyed, t.doubted = s.Online && s.Fault == 0, "surveyed "+s.Revision, s.Doubted
+		if t.online && t.surveyed == t.read {
+			t.Unchanged(timer)
+		}
+		if _, _, wanted := t.WantsHistory(); wanted && timer >= t.historyAt {
+			a.wanting = append(a.wanting, i)
+		}
 		a.review(timer, t)
 	}
 }

@@ -13,6 +13,8 @@ type Request struct {
 	Members []int
 	// Errand is a look at them all, or a write or a removal for the only one.
 	Errand device.Errand
+	// From and Until, unless they are zero, make the look one at the members' histories between them.
+	From, Until protocol.Minute
 
 	sent protocol.Millis
 	// probes says that it is a look which only tries whether the cloud works.
@@ -23,6 +25,9 @@ type Request struct {
 
 // Surveys reports whether it is a survey.
 func (r *Request) Surveys() bool { return len(r.Members) == 0 }
+
+// Recalls reports whether it asks for histories.
+func (r *Request) Recalls() bool { return r.Until != 0 }
 
 const (
 	// used is the part of the allowance that is spent evenly. The rest covers catching up by mostBehind.
@@ -200,8 +205,10 @@ func (a *Account) choose(timer protocol.Millis) *Request {
 	}
 	first := a.firstChange(timer)
 	if a.lookedLast = first == nil || !a.lookedLast && a.looksAreDue(timer); a.lookedLast {
-		if r := a.lookAt(nil); r != nil || first == nil {
+		if r := a.lookAt(nil); r != nil {
 			return r
+		} else if first == nil {
+			return a.askHistories(timer)
 		}
 	}
 	if first.errand.Kind != device.LookFirst {

@@ -83,7 +83,7 @@ type bridge struct {
 	copied      bool
 	driver      driver.Driver
 	pace        account.Pace
-	lastRun     device.Run
+	runs        []device.Run
 	booted      protocol.Instant
 	deadUntil   protocol.Instant
 	cutOffUntil protocol.Instant
@@ -111,7 +111,7 @@ func (r *rig) chance(percent int) bool { return r.dice.IntN(100) < percent }
 
 func (r *rig) boot(b *bridge) {
 	said := make([][2]protocol.Version, len(b.stores))
-	config := account.Config{Limits: r.limits, Pace: b.pace, LastRun: b.lastRun, Epoch: r.now, Send: func(member int, report *protocol.Report, _ bool) {
+	config := account.Config{Limits: r.limits, Pace: b.pace, Runs: b.runs, Epoch: r.now, Send: func(member int, report *protocol.Report, _ bool) {
 		if answer := [2]protocol.Version{report.Held, report.Declined}; answer != said[member] {
 			said[member] = answer
 			r.tell(r.homes[member], "bridge %d holds %d and declines %d", slices.Index(r.bridges, b), report.Held, report.Declined)
@@ -147,8 +147,8 @@ func (r *rig) run(d protocol.Millis, each ...func()) {
 			}
 			if a := b.Account; a != nil {
 				a.Tick(r.now.Sub(b.booted))
-				if run, changed := a.Run(r.now.Sub(b.booted)); changed {
-					b.lastRun = run
+				if runs, changed := a.Runs(r.now.Sub(b.booted)); changed {
+					b.runs = runs
 				}
 				for request := a.Next(r.now.Sub(b.booted)); request != nil; request = a.Next(r.now.Sub(b.booted)) {
 					if e := request.Errand; e.Kind > device.LookFirst {

@@ -34,11 +34,22 @@ type Forgetful interface {
 	Excuse(thermostat int)
 }
 
+// Historian is a driver whose cloud keeps a history of each thermostat.
+type Historian interface {
+	// History returns that of some between two minutes, as far as the cloud has it. No two such calls overlap.
+	History(ctx context.Context, thermostats []int, from, until protocol.Minute) ([]account.Shown, error)
+}
+
 // Ask carries out an account's request. The error, if any, has the details of the reply's fault.
 func Ask(ctx context.Context, d Driver, request *account.Request) (reply account.Reply, err error) {
+	historian, recalls := d.(Historian)
 	switch e := request.Errand; {
 	case request.Surveys():
 		reply.Shown, err = d.Survey(ctx)
+	case request.Recalls():
+		if reply.Shown = make([]account.Shown, len(request.Members)); recalls {
+			reply.Shown, err = historian.History(ctx, request.Members, request.From, request.Until)
+		}
 	case e.Kind == device.Write:
 		err = d.Write(ctx, request.Members[0], e.Entry)
 	case e.Kind == device.Remove:

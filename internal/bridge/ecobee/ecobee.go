@@ -120,12 +120,17 @@ func (d *Driver) Survey(ctx context.Context) ([]account.Shown, error) {
 	return shown, nil
 }
 
-// Look implements driver.Driver.
-func (d *Driver) Look(ctx context.Context, thermostats []int) ([]account.Shown, error) {
+func (d *Driver) ids(thermostats []int) []string {
 	ids := make([]string, len(thermostats))
 	for i, position := range thermostats {
 		ids[i] = d.config.Thermostats[position]
 	}
+	return ids
+}
+
+// Look implements driver.Driver.
+func (d *Driver) Look(ctx context.Context, thermostats []int) ([]account.Shown, error) {
+	ids := d.ids(thermostats)
 	wanted := selection("thermostats", strings.Join(ids, ","))
 	for _, part := range [...]string{"includeRuntime", "includeExtendedRuntime", "includeEvents", "includeProgram", "includeSettings", "includeLocation"} {
 		wanted[part] = true

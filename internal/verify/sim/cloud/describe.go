@@ -2,6 +2,7 @@ package cloud
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -14,11 +15,38 @@ var week = slices.Repeat([][]string{slices.Concat(slices.Repeat([]string{"sleep"
 
 func utc(at protocol.Instant) string { return at.Time().Format(time.DateTime) }
 
+func (c *Ecobee) local(t *thermostat, at protocol.Instant) string {
+	return at.Add(protocol.Millis(t.HoursAhead) * protocol.Hour).Time().In(c.zone).Format(time.DateTime)
+}
+
+// report answers with a runtime report. Its rows are blank where a thermostat has yet to pass them on.
+func (c *Ecobee) report(ids []string, r *request) (int, object) {
+	first, firstErr := time.Parse(time.DateOnly, r.StartDate)
+	last, lastErr := time.Parse(time.DateOnly, r.EndDate)
+	if firstErr != nil || lastErr != nil || r.Columns != "zoneCalendarEvent,zoneHeatTemp" {
+		return status(7, "Validation error.")
+	}
+	from, through := protocol.InstantOf(first).Add(protocol.Millis(r.StartInterval)*readingEvery), protocol.InstantOf(last).Add(protocol.Millis(r.EndInterval)*readingEvery)
+	list := make([]object, len(ids))
+	for i, id := range ids {
+		t, rows := c.thermostats[id], []string{}
+		for at := from; at <= through; at = at.Add(readingEvery) {
+			values := ","
+			if k := slices.IndexFunc(t.history, func(r reading) bool { return r.at == at }); k >= 0 && at <= t.passed[len(t.passed)-1].at {
+				values = fmt.Sprintf("%s,%.1f", t.history[k].event, float64(t.history[k].desired)/10)
+			}
+			rows = append(rows, strings.Replace(c.local(t, at), " ", ",", 1)+","+values+",")
+		}
+		list[i] = object{"thermostatIdentifier": id, "rowCount": len(rows), "rowList": rows}
+	}
+	code, answer := status(0, "")
+	answer["columns"], answer["reportList"] = r.Columns, list
+	return code, answer
+}
+
 // describe returns a Thermostat object.
 func (c *Ecobee) describe(id string, t *thermostat) object {
-	local := func(at protocol.Instant) string {
-		return at.Add(protocol.Millis(t.HoursAhead) * protocol.Hour).Time().In(c.zone).Format(time.DateTime)
-	}
+	local := func(at protocol.Instant) string { return c.local(t, at) }
 	describeEvent := func(kind string, e event) object {
 		fromDate, fromTime, _ := strings.Cut(local(e.from), " ")
 		untilDate, untilTime, _ := strings.Cut(local(e.until), " ")

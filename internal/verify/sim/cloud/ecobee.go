@@ -197,6 +197,10 @@ type request struct {
 	Selection struct {
 		SelectionType, SelectionMatch string
 	}
+	// These are of a runtime report.
+	StartDate, EndDate, Columns string
+	StartInterval, EndInterval  int
+
 	Operation      string
 	DemandResponse struct {
 		DemandResponseRef string
@@ -238,6 +242,8 @@ func (c *Ecobee) carryOut(route string, r *request) (int, object) {
 		return status(2, "Not authorized.")
 	case route == "POST /1/demandResponse" && r.Operation == "create":
 		return c.create(ids, r)
+	case route == "GET /1/runtimeReport":
+		return c.report(ids, r)
 	case route != "GET /1/thermostat":
 		return http.StatusNotFound, nil
 	}

@@ -13,6 +13,7 @@ import (
 const (
 	readingEvery   = 5 * protocol.OneMinute
 	readingsAtOnce = 3
+	historyKept    = 2 * 288
 )
 
 // Thermostat describes one. The zero value has no heat pump, and is in the cloud's own zone.
@@ -46,6 +47,8 @@ type thermostat struct {
 	// measuring is the interval that has begun, taken has the last few, and passed those that the cloud has.
 	measuring     reading
 	taken, passed []reading
+	// history has the last two days' readings.
+	history []reading
 }
 
 // event has its offset in tenths of a degree Fahrenheit.
@@ -65,6 +68,8 @@ type reading struct {
 	at              protocol.Instant
 	indoor, desired int
 	main, strips    protocol.Millis
+	// event names the one that ruled it.
+	event string
 }
 
 func tenthsF(c protocol.CentiC) int { return 320 + int(math.Round(c.C()*18)) }
@@ -94,8 +99,10 @@ func (t *thermostat) live(now protocol.Instant, m world.Moment) {
 	if t.setpoint, t.desired = tenthsF(m.Setpoint), tenthsF(m.Setpoint); changed {
 		t.revision++
 	}
-	if i := slices.IndexFunc(t.events, func(e event) bool { return e.runs(now) }); i >= 0 && !t.ResidentHolds {
-		t.desired -= t.events[i].offset
+	if t.measuring.event = ""; t.ResidentHolds {
+		t.measuring.event = "auto"
+	} else if i := slices.IndexFunc(t.events, func(e event) bool { return e.runs(now) }); i >= 0 {
+		t.desired, t.measuring.event = t.desired-t.events[i].offset, t.events[i].name
 	}
 	t.measure(m)
 }
@@ -107,7 +114,7 @@ func (t *thermostat) measure(m world.Moment) {
 			r.at = t.now / protocol.Instant(readingEvery) * protocol.Instant(readingEvery)
 			t.taken = slices.Repeat([]reading{*r}, readingsAtOnce)
 		}
-		t.taken = append(t.taken[1:], *r)
+		t.taken, t.history = append(t.taken[1:], *r), append(t.history[max(0, len(t.history)-historyKept):], *r)
 		if (int(r.at/protocol.Instant(readingEvery))+t.number)%readingsAtOnce == 0 && m.Up || t.passed == nil {
 			t.passed, t.batches = slices.Clone(t.taken), t.batches+1
 		}
