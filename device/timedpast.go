@@ -36,7 +36,7 @@ func lastEarly(h protocol.Hold) protocol.Minute { return h.Until - protocol.Earl
 
 // keepUnwatched remembers a hold that is gone, if it was not watched to its end and this bridge did nothing to it. The caller saves.
 func (t *Timed) keepUnwatched(s Sighted) {
-	if gone := s.GoneAt.Minute(); t.view.Adds && t.watchedIn < lastEarly(s.Hold) && gone >= s.Hold.Until-protocol.EarlyRise && s.LeftBy == 0 && !s.Outdated && !s.Shared && !t.stray(s.entry(), 0) {
+	if gone := s.GoneAt.Minute(); t.view.Adds && t.watchedIn < lastEarly(s.Hold) && gone >= s.Hold.Until-protocol.EarlyRise && s.LeftBy == 0 && !s.Outdated && !s.Shared && !s.Overlooked && !t.stray(s.entry(), 0) {
 		t.memory.Sight.Unwatched = append(slices.Clip(t.memory.Sight.Unwatched), s.entry())
 	}
 }

@@ -38,6 +38,8 @@ type Sighted struct {
 	// LeftBy is zero unless a removal of it has begun here, and is when that has landed or been lost. Shared says that another bridge may have begun one.
 	LeftBy protocol.Instant `json:"left_by,omitempty"`
 	Shared bool             `json:"shared,omitempty"`
+	// Overlooked says that plans have come and gone since it was seen, which only another bridge can have had.
+	Overlooked bool `json:"overlooked,omitempty"`
 	// SeenIn is the last minute in which it was seen while a plan was unanswered, and no change could be waiting for the thermostat. It is zero if there was none.
 	SeenIn protocol.Minute `json:"seen_in,omitempty"`
 	// Outdated says that a newer one has been seen beside it.
@@ -216,14 +218,15 @@ func (s Sighted) outlasted(m protocol.Minute) bool {
 // A bridge removes a hold only for a plan that has none, or beside a newer hold, which would still be there.
 func (t *Timed) inexcusable(s Sighted) bool {
 	u := &t.unbroken
-	return t.suspect(s) && u.Since != 0 && u.Since <= s.Version && s.GoneAt.Minute() < u.Until-protocol.EarlyRise && (u.From == 0 || s.outlasted(u.From))
+	covered := s.Version <= t.holding || u.Since != 0 && u.Since <= s.Version
+	return t.suspect(s) && covered && s.GoneAt.Minute() < u.Until-protocol.EarlyRise && (u.From == 0 || s.outlasted(u.From))
 }
 
 // explained reports whether anything but its resident, as far as is known here, may have ended a hold that is gone.
 func (t *Timed) explained(s Sighted) bool {
 	w, gone := &t.memory.Writing, s.GoneAt.Minute()
 	switch {
-	case t.ended(s):
+	case t.ended(s), s.Overlooked:
 		return true
 	case w.Plan == nil || w.Plan.Version <= s.Version:
 		return false

@@ -16,8 +16,9 @@ type word struct {
 	heard   bool
 	askedAt protocol.Millis
 	awaited protocol.Version
-	// unbroken is as in that word.
+	// unbroken is as in that word, and holding the acknowledged plan if that covered its hold.
 	unbroken protocol.Unbroken
+	holding  protocol.Version
 	// abreast says that whatever a standby may have done before the boot is allowed for.
 	abreast bool
 	// abreastUntil is the end of the last run that came abreast with this memory, or zero if that is not known.
@@ -75,7 +76,9 @@ func (t *Timed) hear(timer protocol.Millis, d *protocol.Downlink) (reportNow boo
 	a := &d.Acknowledged
 	if d.Time != 0 && askedInBoot(d.TimeEcho, t.memory.Boots) && t.clock.settled() {
 		if asked := t.clock.booted + protocol.Millis(d.TimeEcho&(1<<timerBits-1)); asked >= t.askedAt {
-			t.heard, t.askedAt, t.awaited, t.unbroken = true, asked, a.Offered, a.Unbroken
+			if t.heard, t.askedAt, t.awaited, t.unbroken, t.holding = true, asked, a.Offered, a.Unbroken, 0; a.Hold.Any() {
+				t.holding = a.Version
+			}
 		}
 	}
 	// No bridge acts without being heard. So none has, if the last report was that of a run which had every plan before it.
@@ -84,6 +87,10 @@ func (t *Timed) hear(timer protocol.Millis, d *protocol.Downlink) (reportNow boo
 	}
 	if reportNow = a.Version > t.memory.Held; reportNow {
 		t.adopt(timer, a)
+	}
+	if !t.abreast && a.Offered == 0 && a.Issued > t.newestKnown() {
+		t.shareHolds()
+		t.mark(func(s *Sighted) { s.Overlooked = true })
 	}
 	if a.Recorded > 0 && len(t.undated) == 0 && t.clock.known {
 		t.numberFrom(timer, a)

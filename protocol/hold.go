@@ -120,7 +120,7 @@ type Acknowledged struct {
 
 // Unbroken is the time about the present in which no plan frees the room: no hold ends in it, and none may be taken back.
 type Unbroken struct {
-	// Since is the oldest plan that this covers, or zero if there is none.
+	// Since is the oldest plan that awaits an answer, or zero. This covers those, and the acknowledged one if it has a hold that is charged.
 	Since Version `json:"since"`
 	// From is zero if no plan has freed the room yet, and Until if none has a hold that is still to end.
 	From  Minute `json:"from,omitempty"`
@@ -135,7 +135,7 @@ func (a *Acknowledged) Charge(p *Plan, now Minute) {
 		a.FreeBy = p.AdoptBy
 	}
 	u := &a.Unbroken
-	switch u.Since = cmp.Or(u.Since, p.Version); {
+	switch u.Since = cmp.Or(u.Since, a.Offered); {
 	case p.Hold.Until > now:
 		u.Until = min(cmp.Or(u.Until, p.Hold.Until), p.Hold.Until)
 	case p.Hold.Any():

@@ -17,7 +17,7 @@ func TestABridgeIsToldTheFirstHoldThatIsChargedAndAllElseThatItMayLack(t *testin
 	if a.Hold != hold(10, 50) || a.Offered != 6 || a.Booked != hold(60, 120) || a.BookedIn != 4 {
 		t.Errorf("%+v", a)
 	}
-	if a.Charge(&protocol.Plan{Version: 6, AdoptBy: 70}, 50); a.FreeBy != 70 || a.Unbroken != (protocol.Unbroken{Since: 2, From: 70, Until: 120}) {
+	if a.Charge(&protocol.Plan{Version: 6, AdoptBy: 70}, 50); a.FreeBy != 70 || a.Unbroken != (protocol.Unbroken{Since: 3, From: 70, Until: 120}) {
 		t.Errorf("a take-back is told as %+v", a)
 	}
 	if d, err := protocol.DecodeDownlink(protocol.AppendDownlink(nil, &protocol.Downlink{Acknowledged: a})); err != nil || d.Acknowledged != a {

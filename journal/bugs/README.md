@@ -792,6 +792,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a backup of format 4 was restored, protecting plans could not be withdrawn](old_backup_leaves_protected_homes_held.md)
 - [After a backup from before level 7 was restored, a cancelled cut could be paid](old_backup_pays_cancelled_cut.md)
 - [Restoring an earlier release's backup unmarked released homes](old_backup_unmarks_release.md)
+- [A bridge that ran from an old copy made up overrides from plans that were no longer charged](old_copy_makes_up_overrides.md)
 - [A device that had ignored an earlier plan earned nothing for a cut that it kept](old_defiance_voids_later_pay.md)
 - [A worker took shards while a gateway of version 0.5 ran](old_gateway_loses_devices_to_workers.md)
 - [History older than 28 days was counted as used](old_history_counted_as_used.md)
@@ -1062,7 +1063,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A removed home that overrode offline was paid as if it had obeyed, if its transformer changed feeder](removed_overrider_paid_after_feeder_change.md)
 - [A removed person kept a session under another spelling](removed_person_keeps_admin_session.md)
 - [After a failover in a review, a removed person kept their session for an hour](removed_person_keeps_an_hour_after_failover.md)
-- [A bridge that ran from a copy took a removed repeat of a write for an override](removed_repeat_passes_for_an_override.md)
 - [An unrelated removed row refused an import that was on its way](removed_row_refuses_other_import.md)
 - [A gate opened without a removed server that had the only copy of a change](removed_server_held_only_copy.md)
 - [A rename and then a failover lost every model of a feeder](rename_and_failover_lose_models.md)

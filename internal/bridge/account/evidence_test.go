@@ -171,6 +171,36 @@ func TestEcobeesHistoryShowsAnOverrideInAnOutageThatOutlastsItsHold(t *testing.T
 	}
 }
 
+func TestNoOverrideIsMadeUpFromPlansThatTheDispatcherNoLongerCharges(t *testing.T) {
+	for name, play := range map[string]func(*rig, *home){
+		"a release that has lapsed unanswered": func(r *rig, h *home) {
+			r.release(0)
+			r.run(minutes(2))
+			r.stop(int(h.dismissed-r.now.Minute()) + 120)
+		},
+		"a take-back that has been declined": func(r *rig, h *home) {
+			r.release(0)
+			r.run(minutes(2))
+			r.stop(1)
+			h.held, h.plans = 0, nil
+		},
+	} {
+		r := newRig(t, 1, 1, 1)
+		r.step = 5 * protocol.Second
+		withEcobee(r)
+		r.run(minutes(3))
+		r.issue(0, r.holdIn(10, 90))
+		r.run(minutes(30))
+		b, h := r.bridges[0], r.homes[0]
+		old := slices.Clone(b.stores)
+		play(r, h)
+		b.stores, b.copied = old, true
+		if r.run(b.deadUntil.Sub(r.now) + minutes(30)); h.overrides > 0 {
+			t.Errorf("after %s, an override is recorded: %s", name, h)
+		}
+	}
+}
+
 func TestAHoldThatIsWatchedToItsEndNeedsNoHistory(t *testing.T) {
 	r, _ := withOneHold(t, 8)
 	r.refuse = func(request *account.Request) (none account.Reply) {

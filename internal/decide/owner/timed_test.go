@@ -184,7 +184,7 @@ func TestABridgeThatIsBehindOrAsksTheTimeIsToldWhatWasAcknowledged(t *testing.T)
 	h := r.homes[0]
 	held, hold := h.heater.Held(), h.heater.Plan().Hold
 	want := protocol.Acknowledged{Version: held, Hold: hold, Issued: held, Booked: hold, BookedIn: held, Recorded: r.state.Devices[r.slot(h)].Recorded()}
-	want.Unbroken = protocol.Unbroken{Since: held, Until: hold.Until}
+	want.Unbroken = protocol.Unbroken{Until: hold.Until}
 	for _, report := range []protocol.Report{{Abilities: protocol.Timed}, {Abilities: protocol.Timed, Held: want.Version, AskTime: 1}} {
 		want.HeardAt, r.now = r.now, r.now.Add(protocol.Second)
 		r.owner.Report(r.now, r.slot(h), &report)
