@@ -111,7 +111,7 @@ func newShift(dir Dir, config Config, staying []*unit, machine *Machine, log *sl
 		u.with(func(s *steward.Steward, _ protocol.Millis) {
 			s.SetReadyBy(p.ReadyBy)
 			s.Join(household)
-			u.Access, p.Learned, p.Converted = p.Access, s.Learned(), s.Converted()
+			u.Access, p.Learned, p.Settable = p.Access, s.Learned(), s.Settable()
 		})
 		u.port, s.units = s.drivers[p.Driver].Open(p.Target), append(s.units, u)
 	}

@@ -55,8 +55,8 @@ type Target struct {
 	Access
 	// Learned is what the last Reading had.
 	Learned Learned `json:"-"`
-	// Converted is what the last Reading's scale had, if there has been one.
-	Converted Maybe[bool] `json:"-"`
+	// Settable is what the last Reading's scale had, if there has been one.
+	Settable Settable `json:"-"`
 	// The sensors that go with a device which has none of its own.
 	TemperatureSensor string `json:"temperature_sensor,omitempty"`
 	PowerSensor       string `json:"power_sensor,omitempty"`
@@ -211,6 +211,12 @@ type Reading struct {
 	Limits, Own Maybe[Limits]
 	// Renewed says that its owner has just written over an order, and so started their timer again.
 	Renewed bool
+}
+
+// Settable is the lowest and highest setting of a dial. Each is zero if the device does not tell it.
+type Settable struct {
+	Least protocol.CentiC `json:"least_centi_c"`
+	Most  protocol.CentiC `json:"most_centi_c"`
 }
 
 // Limits are the settings of a battery that an order changes, in its driver's own form.

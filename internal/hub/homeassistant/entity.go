@@ -76,6 +76,10 @@ func (u unit) reading(t protocol.CentiC) float64 {
 	return math.Round(10*(t.C()-u.origin)/u.degree) / 10
 }
 
+func (u unit) settable(e *entity) driver.Settable {
+	return driver.Settable{Least: u.celsius(e.number("min_temp")).Value, Most: u.celsius(e.number("max_temp")).Value}
+}
+
 // port is a driver.Port.
 type port struct {
 	*Instance
@@ -134,19 +138,16 @@ func (p *port) learnUnit(ctx context.Context, e *entity) error {
 	return nil
 }
 
-// firstUnit is the system's, unless the entity's highest setting shows that it is still in the one that the hub last saw.
+// firstUnit is the system's, unless the entity has yet to be converted. Then its range, read in the other unit, is the one that the hub last saw.
 func (p *port) firstUnit(e *entity) unit {
-	divide := 45.0 // no room's highest setting is above this in Celsius, or below it in Fahrenheit
-	if e.domain() == "water_heater" {
-		divide = 100
+	const rounding = 100
+	was := p.target.Settable
+	for _, u := range units {
+		if now := u.settable(e); was.Most != 0 && max(now.Least-was.Least, was.Least-now.Least, now.Most-was.Most, was.Most-now.Most) <= rounding {
+			return u
+		}
 	}
-	switch was, most := p.target.Converted, e.number("max_temp"); {
-	case !was.Known || !most.Known || was.Value != (most.Value > divide):
-		return p.system
-	case was.Value:
-		return units["°F"]
-	}
-	return units["°C"]
+	return p.system
 }
 
 func (p *port) learnSystem(ctx context.Context) error {
@@ -181,9 +182,10 @@ func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
 	r.Temperature, r.Setpoint = p.unit.celsius(e.number("current_temperature")), p.unit.celsius(e.number(e.heatingTarget()))
 	r.Polled = true // nothing tells which integrations poll
 	r.Preset = driver.PresetOf(e.State, e.preset())
+	settable := p.unit.settable(e)
 	r.Scale = device.Scale{
 		Origin: p.unit.origin, Step: p.unit.degree * max(e.number("target_temp_step").Value, p.unit.usualStep),
-		Least: p.unit.celsius(e.number("min_temp")).Value, Most: p.unit.celsius(e.number("max_temp")).Value,
+		Least: settable.Least, Most: settable.Most,
 		Converted: p.unit.origin != 0, // nothing tells the entity's own unit
 	}
 	if action := e.text("hvac_action"); action != "" {

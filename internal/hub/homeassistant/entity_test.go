@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -148,21 +149,34 @@ func TestAChangeOfUnitsMovesNoTemperature(t *testing.T) {
 	}
 }
 
+// afterARestart reads an entity that is set to 20 °C with a port that is told its earlier range.
+func afterARestart(t *testing.T, was driver.Settable, id, system, unit string, most float64) driver.Reading {
+	in := func(c float64) float64 { return map[string]float64{"°C": c, "°F": math.Round(32 + 1.8*c)}[unit] }
+	shown := fmt.Sprintf(`"temperature":%g,"min_temp":%g,"max_temp":%g`, in(20), in(7), in(most))
+	r, err := holdingIn(t, system, id, "heat", shown).Open(driver.Target{Address: id, Settable: was}).Read(t.Context())
+	if err != nil || r.Setpoint.Value != 2000 {
+		t.Errorf("after %+v, in a system of %s, %s with %s reads %v: %v", was, system, id, shown, r.Setpoint, err)
+	}
+	return r
+}
+
 func TestARestartInAChangeOfUnitsMovesNoTemperature(t *testing.T) {
-	for id, shown := range map[string][]string{
-		"climate.a":      {`"temperature":20,"max_temp":35`, `"temperature":68,"max_temp":95`},
-		"water_heater.a": {`"temperature":20,"max_temp":75`, `"temperature":68,"max_temp":140`},
-	} {
-		names := []string{"°C", "°F"}
-		for was := range names {
-			for system := range names {
-				for _, entity := range []int{was, system} {
-					target := driver.Target{Address: id, Converted: driver.Just(was == 1)}
-					if r, err := holdingIn(t, names[system], id, "heat", shown[entity]).Open(target).Read(t.Context()); err != nil || r.Setpoint.Value != 2000 {
-						t.Errorf("from %s to %s, %s with %s reads %v: %v", names[was], names[system], id, shown[entity], r.Setpoint, err)
+	names := []string{"°C", "°F"}
+	for _, id := range []string{"climate.a", "water_heater.a"} {
+		for _, most := range []float64{25, 35, 60, 75, 110} {
+			for _, was := range names {
+				scale := afterARestart(t, driver.Settable{}, id, was, was, most).Scale
+				for _, system := range names {
+					for _, entity := range []string{was, system} {
+						afterARestart(t, driver.Settable{Least: scale.Least, Most: scale.Most}, id, system, entity, most)
 					}
 				}
 			}
 		}
 	}
+}
+
+func TestARangeThatChangedWhileTheHubWasStoppedIsNoChangeOfUnits(t *testing.T) {
+	afterARestart(t, driver.Settable{Least: 700, Most: 3500}, "climate.a", "°C", "°C", 95)
+	afterARestart(t, driver.Settable{Least: 700, Most: 9500}, "climate.a", "°F", "°F", 35)
 }

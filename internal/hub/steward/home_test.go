@@ -290,3 +290,11 @@ func TestAChangeOfUnitsIsNoOverride(t *testing.T) {
 		h.expect("its setting comes back", h.Setpoint.Value == 2100)
 	}
 }
+
+func TestADialsRangeOutlastsACrash(t *testing.T) {
+	h := held(t, driver.Thermostat, driver.Reading{Temperature: celsius(2100), Setpoint: celsius(2100), Scale: halves}, 31*minute)
+	h.Scale.Least, h.Scale.Most = 700, 6000
+	h.run(1)
+	h.restart(minute)
+	h.expect("its driver is told", h.Settable() == driver.Settable{Least: 700, Most: 6000})
+}

@@ -38,6 +38,8 @@ type Kept struct {
 	Dial Dial `json:"dial"`
 	// Converted says that the dial was last shown in Fahrenheit.
 	Converted bool `json:"converted,omitempty"`
+	// Settable is kept for the dial's driver.
+	Settable driver.Settable `json:"settable,omitzero"`
 	// RunsStrips says that its meter counts backup strips which no setpoint can keep off.
 	RunsStrips bool `json:"runs_strips,omitempty"`
 	// Limited says that the device may be under limits of ours.

@@ -142,6 +142,9 @@ func (s *Steward) Observe(timer protocol.Millis, r driver.Reading) (driver.Order
 		k.unwatched = max(timer-k.Seen, 1)
 	}
 	s.keepTime(timer)
+	if settable := (driver.Settable{Least: r.Scale.Least, Most: r.Scale.Most}); settable != k.Settable {
+		k.Settable, k.dirty = settable, true
+	}
 	power, turned := s.equipment.observe(timer, &r)
 	r.Scale.Lacks = k.Dial.Lacks
 	if turned && s.mayHaveBeenHeld(timer) {
@@ -291,10 +294,8 @@ func (s *Steward) SetReadyBy(readyBy string) {
 // Learned returns what a charger's driver must be told again when it is opened.
 func (s *Steward) Learned() driver.Learned { return s.keeper.Learned }
 
-// Converted tells its driver whether the dial was last shown in Fahrenheit.
-func (s *Steward) Converted() driver.Maybe[bool] {
-	return driver.Maybe[bool]{Value: s.keeper.Converted, Known: s.keeper.Dial.Known}
-}
+// Settable returns the dial's range as it was last read, by which a driver that is opened again tells its unit.
+func (s *Steward) Settable() driver.Settable { return s.keeper.Settable }
 
 // RefusedCard returns the last card that a charger turned away, if any.
 func (s *Steward) RefusedCard() string { return s.reading.RefusedCard }

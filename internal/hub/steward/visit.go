@@ -15,9 +15,9 @@ const (
 	endsWithin, endsAtOnce = 30 * protocol.Second, 6 * protocol.Second
 	// A car that waits with no session gets one from the hub after awaitsCard, in which its charger could have begun one.
 	awaitsCard = 20 * protocol.Second
-	// After promptRetries interruptions between which a car took less than fruitfulWh, it waits retriesAfter, and twice as long each time.
-	// It may be full, or may only be waiting for its own timer.
-	promptRetries, fruitfulWh, retriesAfter = 2, 100, 15 * protocol.OneMinute
+	// After promptRetries interruptions between which a car took less than fruitfulWh, it waits retriesAfter for each session.
+	// It may be full, or may only be waiting for its own timer, and then begins that much late at most.
+	promptRetries, fruitfulWh, retriesAfter = 2, 100, 10 * protocol.OneMinute
 	// A charger that was cut off has told what happened meanwhile within toldWithin.
 	toldWithin = 2 * protocol.OneMinute
 	// In shortestTrip a car can go and come back, or another take its place.
@@ -56,27 +56,27 @@ type stint struct {
 	offer, peak protocol.Watts
 }
 
-// setbacks counts the interruptions of a visit since its car last charged. It had been given so much by the latest.
+// setbacks counts the interruptions of a visit since its car last charged.
 type setbacks struct {
 	visit protocol.Instant
-	given float64
 	count int
+	// takenWh is what has been drawn since the latest. Visit.Given cannot tell that, since any doubt of the car resets it.
+	takenWh float64
 }
 
 func (s *setbacks) add(v *Visit) {
-	if v.Since != s.visit || v.Given >= s.given+fruitfulWh {
+	if v.Since != s.visit || s.takenWh >= fruitfulWh {
 		s.count = 0
 	}
-	s.visit, s.given, s.count = v.Since, v.Given, s.count+1
+	*s = setbacks{visit: v.Since, count: s.count + 1}
 }
 
 // wait returns for how long a car goes without a session before the hub begins one.
 func (s *setbacks) wait(v *Visit) protocol.Millis {
-	const mostDoublings = 4
 	if !v.Admitted || v.Since != s.visit || s.count <= promptRetries {
 		return awaitsCard
 	}
-	return retriesAfter << min(s.count-promptRetries-1, mostDoublings)
+	return retriesAfter
 }
 
 // watchCar keeps the visit up to date. Wherever the readings leave doubt, the car wants more.
@@ -207,7 +207,9 @@ func (c *charger) measureCar(timer protocol.Millis, r *driver.Reading) {
 		sure = c.spec.Least
 	}
 	if r.Car == driver.Charging && k.unwatched == 0 {
-		v.Given += energy(float64(min(sure, c.spec.Rated)), timer-k.Seen)
+		wh := energy(float64(min(sure, c.spec.Rated)), timer-k.Seen)
+		v.Given += wh
+		c.setbacks.takenWh += wh
 	}
 	if r.Car != driver.Charging || r.Power.Value < c.spec.Least/2 || c.offer != c.stint.offer || c.courier.waiting() || k.unwatched > 0 {
 		c.stint = stint{from: timer, offer: c.offer}

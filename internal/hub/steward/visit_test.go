@@ -224,7 +224,7 @@ func TestAStopDoesNotOutlastALongTimeInWhichTheChargerCouldNotTell(t *testing.T)
 	h.expect("what may be another car gets a session", h.idle(driver.Parked, minute))
 }
 
-func TestAFullCarWhoseSessionsAreEndedIsTriedEverMoreSeldom(t *testing.T) {
+func TestAFullCarWhoseSessionsAreEndedIsTriedEveryTenMinutes(t *testing.T) {
 	h := free(t, driver.AwaitsHub)
 	interrupt := func() {
 		h.Interrupted = false
@@ -235,13 +235,30 @@ func TestAFullCarWhoseSessionsAreEndedIsTriedEverMoreSeldom(t *testing.T) {
 		interrupt()
 		h.expect("the first tries are prompt", h.idle(driver.Finished, 5*minute))
 	}
-	for _, wait := range []protocol.Millis{15 * minute, 30 * minute} {
+	for range 60 {
 		interrupt()
-		h.expect("then it is left alone", !h.idle(driver.Finished, wait-minute))
-		h.expect("but not for good", h.idle(driver.Finished, 2*minute))
+		h.expect("then it is left alone", !h.idle(driver.Finished, 10*minute-10*protocol.Second))
+		h.expect("but its own timer may have come", h.idle(driver.Finished, 20*protocol.Second))
 	}
 	h.Car, h.Power, h.Interrupted = driver.Charging, driver.Just[protocol.Watts](7200), false
 	h.run(5 * minute)
 	interrupt()
 	h.expect("one that has charged since is served at once", h.idle(driver.Finished, minute))
+}
+
+func TestACarThatChargesIsServedAtOnceHoweverOftenItIsInterrupted(t *testing.T) {
+	for name, trouble := range map[string]func(*home){
+		"a reboot":  func(*home) {},
+		"a fault":   func(h *home) { h.idle(driver.Untold, 10*protocol.Second) },
+		"an outage": func(h *home) { h.now = h.now.Add(75 * protocol.Second) },
+	} {
+		h := free(t, driver.AwaitsHub)
+		for range 6 {
+			h.Car, h.Power, h.Interrupted = driver.Charging, driver.Just[protocol.Watts](7200), false
+			h.run(70 * protocol.Second)
+			trouble(h)
+			h.Interrupted = true
+			h.expect("it has a session after "+name, h.idle(driver.Parked, 30*protocol.Second))
+		}
+	}
 }
