@@ -235,6 +235,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A call that its ceiling refused was told that homes would grow too cold](ceiling_refusal_blames_comfort.md)
 - [A call that its ceiling refused was told that the rest was promised](ceiling_refusal_blames_other_events.md)
 - [A Celsius thermostat in a Fahrenheit home was held too low](celsius_thermostat_in_fahrenheit_home.md)
+- [A hub read a °C thermostat as °F for good](celsius_thermostat_is_read_as_fahrenheit_for_good.md)
 - [A raise or a confirmed extension took the kW of an extension that was being planned](change_beside_extension_promises_twice.md)
 - [An emergency cut that is changed as it takes over never does](changed_emergency_cut_never_begins_sooner.md)
 - [A new notice had the id of an old one](changed_notice_repeats_an_id.md)
@@ -246,6 +247,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A restart drops a charger's counter](chargers_counter_dropped_at_restart.md)
 - [A charger's fault puts off its car's deadline](chargers_fault_puts_off_cars_deadline.md)
 - [A battery that was still charging kept a cancelled cut](charging_battery_keeps_cancelled_cut.md)
+- [A car that charged well was taken for a full one](charging_car_is_taken_for_a_full_one.md)
 - [Switching a transformer spoiled a past event's check](check_follows_feeder_of_today.md)
 - [The command line could act on another event than the one named](cli_takes_another_event.md)
 - [The Go client never leaves a frozen server](client_never_leaves_frozen_server.md)
@@ -747,6 +749,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An inverter with a new address stays out of reach](moved_inverter_stays_out_of_reach.md)
 - [A peak that was moved by an hour lost two thirds of its kW](moved_peak_loses_most_of_its_kw.md)
 - [A gateway that reached a peer port exited as removed](moved_server_ends_gateways.md)
+- [A moved target hid why a restored event waits](moved_target_hides_why_event_waits.md)
 - [A moved target was shown beside the call's ask](moved_target_reads_as_a_shortfall.md)
 - [A home that moved twice was answered as unknown](moving_home_answered_unknown.md)
 - [A home that was moving at the backup was not doubted](moving_home_not_doubted_after_restore.md)

@@ -88,6 +88,14 @@ func eventState(event schema.Event) string {
 	return state + ", " + string(event.Phase)
 }
 
+// eventReason is that of the ask that stands. An event with no cut has none standing, and its own reason tells of a restore or a successor.
+func eventReason(event schema.Event) string {
+	if event.End.After(event.Call.Start) {
+		return event.PresentAsk().Reason
+	}
+	return event.Reason
+}
+
 func listEvents(s *session, _ []string) error {
 	events, err := s.Events(s.ctx)
 	return s.show(events, err, func(p page) { s.writeEvents(p, events) })
@@ -112,8 +120,8 @@ func askedFor(event schema.Event, kw float64) string {
 func (s *session) writeEvent(p page, event schema.Event) {
 	ask := event.PresentAsk()
 	p.row("Event", eventTitle(event)+": "+eventState(event))
-	if ask.Reason != "" {
-		p.row("Reason", ask.Reason)
+	if reason := eventReason(event); reason != "" {
+		p.row("Reason", reason)
 	}
 	p.row("Called", s.local(event.CalledAt)+" by "+event.CalledBy)
 	p.row("Scope", cmp.Or(event.Shed, strings.Join(event.Call.Scope, ", "), "whole fleet")+", "+schema.Count(event.Homes, "home"))

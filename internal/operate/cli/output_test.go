@@ -7,6 +7,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"northmere.example/rebound/schema"
 )
 
 func TestNoFigureIsMinusZero(t *testing.T) {
@@ -30,6 +33,27 @@ func TestAFileIsNeverSavedOverAPipe(t *testing.T) {
 		}
 		if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
 			t.Errorf("%s is now a plain file", path)
+		}
+	}
+}
+
+func TestAMovedTargetHidesNoReasonOfARestore(t *testing.T) {
+	start := time.Date(2027, 1, 18, 17, 0, 0, 0, time.UTC)
+	moved := []schema.Change{{Target: &schema.Target{From: start, Decision: schema.Admitted}}}
+	for name, c := range map[string]struct {
+		event schema.Event
+		shown bool
+	}{
+		"waiting":         {schema.Event{End: start, Unconfirmed: true}, true},
+		"never confirmed": {schema.Event{End: start}, true},
+		"confirmed":       {schema.Event{End: start, ContinuedAs: 2}, true},
+		"running":         {schema.Event{End: start.Add(time.Hour)}, false},
+	} {
+		c.event.Call.Start, c.event.Changes, c.event.Reason = start, moved, "Its own reason."
+		var out strings.Builder
+		err := writePage(&out, func(p page) { (&session{zone: time.UTC}).writeEvent(p, c.event) })
+		if err != nil || strings.Contains(out.String(), c.event.Reason) != c.shown {
+			t.Errorf("%s, it shows %s: %v", name, &out, err)
 		}
 	}
 }

@@ -71,6 +71,11 @@ func TestScreensSayWhatAChangeDoes(t *testing.T) {
 		b.visit("/homes/h70")
 		b.await("td .badge", "set aside")
 	})
+	b.step("a moved target hides no reason of a restore", func(_ *testing.T, b browser) {
+		b.alter("^/v1/events/1$", "Object.assign(answer.event, { unconfirmed: true, end: answer.event.call.start, reason: 'It waits to be confirmed.' })")
+		b.visit("/events/1")
+		b.await("p.problem", "It waits to be confirmed.")
+	})
 }
 
 const shownStart = `document.querySelector('dialog .consequences')?.textContent.match(/Cut\w+ \d+, (\d\d:\d\d)/)?.[1]`

@@ -20,6 +20,9 @@ const latestMin = 5;
 /** Delivery under this share of what was admitted is flagged. */
 const promisedShare = 0.9;
 
+/** The reason of the ask that stands. An event with no cut has none standing, and its own tells of a restore or a successor. @param {API.Event} event */
+const reasonOf = event => (Date.parse(event.end) > Date.parse(event.call.start) ? targetOf(event) ?? event : event).reason;
+
 /** @param {URLSearchParams} _ @param {string} id */
 export async function event(_, id) {
   if (!/^\d+$/.test(id)) return openNamed(id);
@@ -40,7 +43,7 @@ export async function event(_, id) {
         control('button.shorten', 'Shorten…', () => move(event, -1)),
         control('button.extend', 'Extend…', () => move(event, 1)),
         control('button.cancel.grave', 'Cancel event…', () => cancel(event))]),
-    h(event.decision === 'refused' || event.unconfirmed ? 'p.problem' : 'p.muted', {}, (targetOf(event) ?? event).reason),
+    h(event.decision === 'refused' || event.unconfirmed ? 'p.problem' : 'p.muted', {}, reasonOf(event)),
     Object.entries(unusualTerms(event.call)).map(([name, term]) => h('p.muted.term', {}, `${name}: ${term}.`)),
     event.shortfall && h('p.problem.shortfall', {}, `${event.shortfall.reason} First seen ${moment(event.shortfall.since)}.`),
     status.late_recovery && h('p.problem', {}, status.late_recovery),
