@@ -153,12 +153,14 @@ func TestUnderProtectionACarKeepsAnHourInHand(t *testing.T) {
 		reserve protocol.WattHours
 		from    protocol.Millis
 	}{{&protocol.Pickup{Standby: zero + 600}, 0, early}, {nil, 7200, early}, {nil, 0, late}} {
-		b, charger, step := newTestCharger(t, 0, &Car{Needs: 14_400, HasDue: true, DueIn: 8 * protocol.Hour}, true)
-		plan, from := charger.Plan(), c.from
-		plan.Events, plan.Pickup, plan.Reserve = []protocol.EventID{1}, c.pickup, c.reserve
-		b.expectUntil(10, 7200, step)
-		b.expectUntil(from, 0, step)
-		b.expectUntil(from+1, 7200, step)
+		for _, events := range [][]protocol.EventID{nil, {1}} {
+			b, charger, step := newTestCharger(t, 0, &Car{Needs: 14_400, HasDue: true, DueIn: 8 * protocol.Hour}, true)
+			plan, from := charger.Plan(), c.from
+			plan.Events, plan.Pickup, plan.Reserve = events, c.pickup, c.reserve
+			b.expectUntil(10, 7200, step)
+			b.expectUntil(from, 0, step)
+			b.expectUntil(from+1, 7200, step)
+		}
 	}
 }
 

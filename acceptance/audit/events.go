@@ -28,7 +28,7 @@ func (v *Verdict) checkExchanges(h *History, events map[protocol.EventID]schema.
 			v.checkChange(x, events[x.Event])
 		case schema.VerbRetarget:
 			v.checkChange(x, events[x.Event])
-			v.checkTarget(x, events[x.Event])
+			v.checkTarget(h, x, events[x.Event])
 		case VerbAmend:
 			if h.Winter == nil { // or else checkPeaks judges it
 				v.checkAmendment(h, x, events[x.Event])

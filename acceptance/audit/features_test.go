@@ -61,9 +61,16 @@ func TestOnlyAnAnswerThatSaysSoLeavesSomeMinutesLess(t *testing.T) {
 		s.event.Call.Shape = []schema.AskStep{{ForMin: 40}, {ForMin: 10}}
 		s.event.Promises = []schema.Promise{s.event.Promises[0], {From: at(23), Until: at(50), AdmittedKW: 2}, {From: at(50), Until: at(60), AdmittedKW: 1}}
 		s.last().Attempts[0].Event.Promises, s.target().Reason = slices.Clone(s.event.Promises), "Some later minutes have only 1 kW."
+		called := schema.Event{ID: 1, Promises: []schema.Promise{{From: at(10), Until: at(50), AdmittedKW: 4}, s.event.Promises[2]}}
+		s.Exchanges = []*Exchange{{Verb: schema.VerbCall, Attempts: []Attempt{{Event: called}}}, s.last()}
 		return s
 	}
-	judge := func(s sample) []Finding { return findingsOf(func(v *Verdict) { v.checkTarget(s.last(), *s.event) }) }
+	answering := func(edit func([]schema.Promise)) func(sample) {
+		return func(s sample) { edit(s.event.Promises); edit(s.last().Attempts[0].Event.Promises) }
+	}
+	judge := func(s sample) []Finding {
+		return findingsOf(func(v *Verdict) { v.checkTarget(s.History, s.last(), *s.event) })
+	}
 	tryAll(t, uneven, judge, []doctoring[sample]{
 		{"scaled down for them", "", "", func(s sample) {
 			s.target().Decision, s.last().Attempts[0].Event.Changes[0].Target.Decision = schema.ScaledDown, schema.ScaledDown
@@ -74,6 +81,8 @@ func TestOnlyAnAnswerThatSaysSoLeavesSomeMinutesLess(t *testing.T) {
 		{"nothing in any minute", Targets, "in no minute", func(s sample) {
 			s.event.Promises, s.last().Attempts[0].Event.Promises = s.event.Promises[:1], s.event.Promises[:1]
 		}},
+		{"one minute kept, and the rest wiped", Targets, "promises 0 kW at 12:24", answering(func(p []schema.Promise) { p[1].Until, p[2].AdmittedKW = at(24), 0 })},
+		{"less than those minutes had", Targets, "promises 0.9 kW", answering(func(p []schema.Promise) { p[2].AdmittedKW = 0.9 })},
 		{"more than the target", Targets, "promises 3 kW", func(s sample) { s.event.Promises[2].AdmittedKW = 3 }},
 	})
 }

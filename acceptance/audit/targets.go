@@ -19,7 +19,7 @@ const (
 )
 
 // checkTarget judges the answer to a new target, and requires the event to keep it.
-func (v *Verdict) checkTarget(x *Exchange, event schema.Event) {
+func (v *Verdict) checkTarget(h *History, x *Exchange, event schema.Event) {
 	i := slices.IndexFunc(event.Changes, func(c schema.Change) bool { return c.RequestID == x.RequestID })
 	if i < 0 || !v.expect(event.Changes[i].Target != nil, Targets, "%s asked for a target, and event %d has none for it", x.RequestID, event.ID) {
 		return
@@ -57,16 +57,41 @@ func (v *Verdict) checkTarget(x *Exchange, event schema.Event) {
 		}
 		v.expect(reached, Targets, "%s was admitted %g kW, which event %d promises in no minute", x.RequestID, target.AdmittedKW, event.ID)
 	}
+	// Whatever the answer says, each minute keeps its earlier promise, up to the ask. In an upgrade a target may have to be one lower figure.
+	earlier, keptKW := h.answersAt(event.ID, i), target.AskedKW
+	if h.Upgrade != nil {
+		keptKW = target.AdmittedKW
+	}
 	for m, until := minuteOf(target.From), minuteOf(standsUntil(event, i)); m < until; m++ {
 		least := target.AdmittedKW
 		if uneven {
 			least = min(least, promiseAt(answered, m))
+		}
+		if earlier != nil {
+			due := keptKW
+			for _, before := range earlier {
+				due = min(due, promiseAt(before, m))
+			}
+			least = max(least, due)
 		}
 		if !v.expect(least-roundingKW <= promiseAt(event, m) && promiseAt(event, m) <= target.AdmittedKW+roundingKW, Targets,
 			"event %d promises %g kW at %s, where %s was admitted %g", event.ID, promiseAt(event, m), clockFace(m), x.RequestID, target.AdmittedKW) {
 			break
 		}
 	}
+}
+
+// answersAt returns an event as each answer showed it while it had so many changes, all planned.
+func (h *History) answersAt(id protocol.EventID, changes int) (shown []schema.Event) {
+	pending := func(c schema.Change) bool { return c.Pending }
+	for _, x := range h.Exchanges {
+		for _, answer := range x.Acknowledged() {
+			if answer.Event.ID == id && len(answer.Event.Changes) == changes && !slices.ContainsFunc(answer.Event.Changes, pending) {
+				shown = append(shown, answer.Event)
+			}
+		}
+	}
+	return shown
 }
 
 func accepted(c schema.Change) bool { return c.Target != nil && c.Target.Decision != schema.Refused }

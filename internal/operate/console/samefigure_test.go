@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -108,8 +109,20 @@ func TestAPreviewItsDialogAndItsCallGiveOneFigure(t *testing.T) {
 	b.step("a dialog whose blank start has passed unseen asks again, and calls what it then shows", func(t *testing.T, b browser) {
 		b.visit("/plan?scope=east&mw=0.005")
 		b.click("button", "Call this event")
-		b.find("dialog button:enabled", "Call 5.0 kW", "(skipped += 70_000, found.click(), true)")
+		// The clock runs fast, so the notice is measured as the dialog asks again, and not once that has been read and confirmed.
+		b.script(`import('./session.js').then(({ now }) => {
+				window.fetch = (url, options) => {
+					if (url.endsWith('/previews')) window.noticeMin = (Date.parse(JSON.parse(options.body).start) - now()) / 60_000;
+					return plain(url, options);
+				};
+				window.watching = true;
+			})`)
+		defer b.script("window.fetch = plain")
+		b.find("dialog button:enabled", "Call 5.0 kW", "Boolean(window.watching) && (skipped += 70_000, found.click(), true)")
 		b.await("dialog .problem", "It would now begin at")
+		if notice, _ := strconv.ParseFloat(b.text("String(noticeMin)"), 64); notice < 9.5 || notice > 11 {
+			t.Errorf("its new start gives %.1f minutes' notice", notice)
+		}
 		if e := b.confirmShownStart(town); e.AdmittedKW != 5 || !e.Call.Start.After(e.CalledAt) {
 			t.Errorf("the cluster has %+v", e)
 		}

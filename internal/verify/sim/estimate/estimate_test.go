@@ -198,6 +198,12 @@ func TestMoneyIsThePricesTimesTheFigures(t *testing.T) {
 	if m.Net.Ours != 10_000+1800-900-3000 || m.Net.Plain != -2000+1500-750-3000-2000 || m.Low != m.Net.Ours-2000 || m.High != m.Net.Ours+3000 {
 		t.Errorf("got %+v", m)
 	}
+	for peak, want := range map[float64]float64{870: 3000, 800: 5000} {
+		e.Fleet.Plain.Peak = peak
+		if m := (Prices{Capacity: 100}).value(e); m.Net.Plain != want || m.Net.Ours != 10_000 {
+			t.Errorf("with a plain programme that lowers the peak to %g, got %+v", peak, m)
+		}
+	}
 	if m := (Prices{Events: 10}).value(e); m != nil {
 		t.Errorf("no prices gave %+v", m)
 	}
