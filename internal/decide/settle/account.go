@@ -159,6 +159,9 @@ type target struct {
 	gave, served bool
 	// place is its home's in the event's holdout, or zero.
 	place int
+	// sampled is what the event's sample has for home. A home's devices come together.
+	home    string
+	sampled *sampled
 }
 
 // begin turns to the next device.
@@ -180,7 +183,10 @@ func (p *poster) begin(e *entry, sample *forecast.Sample) {
 		if t.account == nil {
 			continue
 		}
-		if h := t.account.sample.find(e.home); h != nil {
+		if t.home != e.home {
+			t.home, t.sampled = e.home, t.account.sample.find(e.home)
+		}
+		if h := t.sampled; h != nil {
 			t.place = h.place
 			// Only a plan shows that a device should be set aside. Its like in the holdout go on counting, so it must.
 			p.aside = p.aside || sample.Scale == 0
@@ -240,7 +246,8 @@ func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certa
 	if highest == noClaim {
 		baseline = actual
 	}
-	for _, t := range p.targets {
+	for i := range p.targets {
+		t := &p.targets[i]
 		weight, tier := t.claim(m)
 		var share float32
 		if tier == highest && tier != noClaim {
@@ -270,7 +277,7 @@ func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certa
 	p.postCompared(m, baseline*part, actual*part)
 }
 
-func (t target) add(m protocol.Minute, sum totals, r *row, c certainty) {
+func (t *target) add(m protocol.Minute, sum totals, r *row, c certainty) {
 	since := m - t.event.Start
 	grown(&t.account.minutes, int(since)).add(sum)
 	grown(&t.transformer.blocks, int(since/forecast.BlockMinutes)).add(sum)

@@ -32,7 +32,9 @@ func (b *Book) draft(s *sheet, a *account, held forecast.Held, wantsRows bool) *
 	if a.final {
 		return d
 	}
-	d.account = a.clone()
+	if d.account = a.clone(); wantsRows {
+		d.rows = make(map[*entry]*row, len(s.entries))
+	}
 	p := poster{sheet: s, only: a, into: d.account}
 	var spare entry // stands in for each entry, so that the book is unchanged
 	until, overrideRate := min(b.asOf(s), a.until().Start()), float32(b.source.OverrideRate(s.feeder))

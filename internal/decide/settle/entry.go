@@ -179,10 +179,12 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 	}
 	g := gap{entry: e, sample: sample, until: sample.At, measured: measured}
 	// Over a long gap, only its plans can say that it was left alone throughout.
-	from, until := e.at.Minute()-forecast.SettleMinutes, sample.At.Minute()+1
-	alone := !Restrains(held(e.slot), from, until) && !Restrains(e.earlier, from, until) && e.sent == nil && !e.lostPlans()
+	alone := func() bool {
+		from, until := e.at.Minute()-forecast.SettleMinutes, sample.At.Minute()+1
+		return !Restrains(held(e.slot), from, until) && !Restrains(e.earlier, from, until) && e.sent == nil && !e.lostPlans()
+	}
 	byPhase := p.byPhase(e.at.Minute()) || p.byPhase(sample.At.Minute())
-	p.own = (sample.Own || byPhase && sample.Alone) && (during <= shortGap || alone)
+	p.own = (sample.Own || byPhase && sample.Alone) && (during <= shortGap || alone())
 	defer func() { p.own = false }()
 	switch {
 	case measured && during <= shortGap && !p.sheet.cutBegins(e.at, g.until):
@@ -196,7 +198,7 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 	case measured:
 		g.findPlans(held)
 		g.fill(60*float32(drawn), 60*float32(supplied), p)
-	case e.unheard && alone: // it has only now joined, so there is nothing to estimate
+	case e.unheard && alone(): // it has only now joined, so there is nothing to estimate
 	default:
 		g.findPlans(held)
 		g.estimate(p, 0)
