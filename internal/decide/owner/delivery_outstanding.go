@@ -23,7 +23,7 @@ func (o *Owner) outstanding(q schema.OutstandingQuery) (count schema.Outstanding
 		return count
 	}
 	for _, t := range transformers {
-		reachable, silent := o.markedHomes(t, func(m mark) bool {
+		reachable, silent := o.markedHomes(slices.Concat(o.possibleMarks(t), o.plannedMarks(t)), func(m mark) bool {
 			return (q.Event == 0 || slices.Contains(m.Events, q.Event)) && (q.Home == "" || o.state.Devices[m.Slot].Home == q.Home)
 		})
 		count.Reachable, count.Silent = count.Reachable+len(reachable), count.Silent+silent
@@ -42,10 +42,10 @@ func (o *Owner) markable() (transformers []int32) {
 	return transformers
 }
 
-// markedHomes finds a transformer's homes that have a mark which passes a test. One is silent if all such devices in it are.
-func (o *Owner) markedHomes(index int32, test func(mark) bool) (reachable []string, silent int) {
+// markedHomes finds the homes of those of a transformer's marks that pass a test. One is silent if all such devices in it are.
+func (o *Owner) markedHomes(marks []mark, test func(mark) bool) (reachable []string, silent int) {
 	var inTouch, all []string
-	for _, m := range slices.Concat(o.possibleMarks(index), o.plannedMarks(index)) {
+	for _, m := range marks {
 		if home := o.state.Devices[m.Slot].Home; !m.Unasked && test(m) {
 			if all = append(all, home); !o.silent(m.Slot) {
 				inTouch = append(inTouch, home)
@@ -107,12 +107,18 @@ func (o *Owner) markedSince(known []mark, slot grid.Slot) protocol.Instant {
 // It is only a warning if every such home's wait is planned.
 func (o *Owner) overdueAlarms() (alarms []schema.Alarm) {
 	for _, index := range o.markable() {
-		overdue := func(planned bool) []string {
-			homes, _ := o.markedHomes(index, func(m mark) bool { return m.planned == planned && o.now.Sub(m.since) >= InForceWithin })
-			return homes
-		}
-		if soft := &o.transformers[index]; !soft.listed && len(soft.planned) == 0 {
+		soft := &o.transformers[index]
+		if !soft.listed && len(soft.planned) == 0 {
 			continue
+		}
+		late := func(m mark) bool { return o.now.Sub(m.since) >= InForceWithin }
+		marks := o.possibleMarks(index)
+		if slices.ContainsFunc(soft.planned, late) { // planned marks take their dates from those
+			marks = slices.Concat(marks, o.plannedMarks(index))
+		}
+		overdue := func(planned bool) []string {
+			homes, _ := o.markedHomes(marks, func(m mark) bool { return m.planned == planned && late(m) })
+			return homes
 		}
 		homes, severity := overdue(false), schema.Critical
 		why := "Either their devices take no new plans, or the transformer or the feeder's ceiling has no room to let them go."

@@ -18,6 +18,8 @@ func (o *Owner) view(q *Query) (*View, error) {
 	var view View
 	var err error
 	switch {
+	case q.Status && q.AsSurveyed:
+		view.Status, err = o.views.StatusAsSurveyed()
 	case q.Status:
 		view.Status = o.views.Status()
 	case q.Lasting != nil:
@@ -92,6 +94,8 @@ func (v viewed) Late(id protocol.EventID) int                             { retu
 func (v viewed) Progress(e *shard.Event) *commitment.Offer                { return v.progress(e) }
 func (v viewed) Outstanding(q schema.OutstandingQuery) schema.Outstanding { return v.outstanding(q) }
 func (v viewed) OverdueAlarms() []schema.Alarm                            { return v.overdueAlarms() }
+
+func (v viewed) LedgerChanges(transformer int32) uint64 { return v.transformers[transformer].changes }
 
 func (v viewed) MayBeForgetful(slot grid.Slot) bool {
 	c := &v.contacts[slot]

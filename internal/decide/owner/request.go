@@ -110,6 +110,8 @@ type Query struct {
 	Pickup       *PickupQuery             `json:",omitempty"`
 	Wear         *commitment.Span         `json:",omitempty"`
 	Needs        *NeedsQuery              `json:",omitempty"`
+	// AsSurveyed goes with Status, and asks for the figures that the owner has, without waiting behind other views.
+	AsSurveyed bool `json:",omitempty"`
 	// Lasting names alarms that seem to have ended, and gives as Alarms those that may not have.
 	Lasting []string `json:",omitempty"`
 	// Heating names a transformer, or is empty for all.

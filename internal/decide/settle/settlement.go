@@ -59,11 +59,12 @@ func (b *Book) Rows(id protocol.EventID, held forecast.Held) (homes []Row, moved
 		claims = b.claims(id, held)
 	}
 	movers, pools, byAccount := b.movers(id), poolsOf(claims), map[*account][]claim{}
-	for _, c := range claims {
+	for i := range claims {
+		c := &claims[i]
 		if c.Terms != nil && !c.account.final {
 			c.Terms.Share, c.Terms.HeldShare = pools[c.account].sure.share(), pools[c.account].held.share()
 		}
-		byAccount[c.account] = append(byAccount[c.account], c)
+		byAccount[c.account] = claims[i-len(byAccount[c.account]) : i+1] // an account's come together
 	}
 	if slices.ContainsFunc(claims, func(c claim) bool { return c.row.leftOut && !c.account.stores() }) {
 		var stayed []Part
@@ -112,7 +113,7 @@ func (b *Book) movers(id protocol.EventID) map[string]bool {
 
 // divide joins an account's claims into rows, but for those of movers.
 func (s *sheet) divide(a *account, claims []claim, movers map[string]bool) (homes []Row, moved []Part) {
-	var stayed []Part
+	stayed := make([]Part, 0, len(claims))
 	measured := make(map[string]bool, len(claims))
 	for _, c := range claims {
 		if measured[c.Home] = true; movers[c.Home] {
@@ -126,7 +127,8 @@ func (s *sheet) divide(a *account, claims []claim, movers map[string]bool) (home
 }
 
 // claims returns an event's parts in every section.
-func (b *Book) claims(id protocol.EventID, held forecast.Held) (all []claim) {
+func (b *Book) claims(id protocol.EventID, held forecast.Held) []claim {
+	var bySheet [][]claim // a claim is large, so each is copied once
 	for _, s := range b.sheets {
 		a := s.account(id)
 		if a == nil || a.Void {
@@ -134,23 +136,26 @@ func (b *Book) claims(id protocol.EventID, held forecast.Held) (all []claim) {
 		}
 		claims := b.claimsIn(s, a, held)
 		if !a.final || a.pooled {
-			all = append(all, claims...)
+			bySheet = append(bySheet, claims)
 			continue
 		}
 		credit := creditBySection
 		if a.credited {
 			credit = asMeasured
 		}
+		var credited []claim
 		for _, part := range credit(claims) {
 			part.Terms = nil
-			all = append(all, claim{Part: part, account: a})
+			credited = append(credited, claim{Part: part, account: a})
 		}
+		bySheet = append(bySheet, credited)
 	}
-	return all
+	return slices.Concat(bySheet...)
 }
 
 func (b *Book) claimsIn(s *sheet, a *account, held forecast.Held) (claims []claim) {
 	d := b.draft(s, a, held, true)
+	claims = slices.Grow(claims, len(s.entries))
 	for _, e := range s.entries {
 		found := d.row(e, a.ID)
 		if found == nil || !a.measures(e) {

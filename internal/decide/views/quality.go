@@ -48,13 +48,14 @@ func (r *Reader) qualityAlarms() (alarms []schema.Alarm) {
 	for _, s := range r.state.Sections {
 		feeder, devices, houses := s.Feeder, false, false
 		r.models.Doubts(feeder, r.owner.Now(), func(source schema.Source) {
+			if source.State == "" || source.Kind == schema.SourceDevice && devices || source.Kind == schema.SourceHouses && houses {
+				return
+			}
 			alarm := schema.Alarm{
 				ID: fmt.Sprintf("%s_doubted:%s", source.Kind, source.ID), Code: string(source.Kind) + "_doubted", Severity: schema.Warning,
 				Feeder: feeder, Transformer: source.Transformer, Message: source.Message,
 			}
 			switch {
-			case source.State == "" || source.Kind == schema.SourceDevice && devices || source.Kind == schema.SourceHouses && houses:
-				return
 			case source.Kind == schema.SourceHouses:
 				houses, alarm.ID, alarm.Transformer = true, alarm.Code+":"+feeder, ""
 				alarm.Message = "Some of its transformers' house meters are doubted. 'rebound quality --kind house_meters' lists them."

@@ -67,6 +67,8 @@ type Owner interface {
 	// Outstanding counts the homes in which some change is not in force, and OverdueAlarms says where that has taken too long.
 	Outstanding(q schema.OutstandingQuery) schema.Outstanding
 	OverdueAlarms() []schema.Alarm
+	// LedgerChanges counts the changes to a transformer's ledger.
+	LedgerChanges(transformer int32) uint64
 	// Unmet lists a transformer's devices in which some change is not in force.
 	Unmet(transformer int32) []grid.Slot
 	// Unfiled returns those minutes of a transformer's ledger that are not in the record: the latest, and all to come.

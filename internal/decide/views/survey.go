@@ -10,6 +10,8 @@ const (
 	surveyLife = 30 * protocol.Second
 	// surveyGrace is how much older it may be while a call is armed.
 	surveyGrace = 5 * protocol.Second
+	// oldestShown is how old it may be for one who cannot wait. The check for alarms renews it within two lives.
+	oldestShown = 3 * surveyLife
 )
 
 // survey is the state of every transformer. It is made only when somebody asks, and shared by those who ask soon after.
@@ -21,6 +23,8 @@ type survey struct {
 	// changed and rebooked say that all of it is out of date, or only what the ledgers give, which were read at ledgersAt.
 	changed, rebooked bool
 	ledgersAt         protocol.Instant
+	// ledgerChanges has each transformer's count when its ledger was read.
+	ledgerChanges []uint64
 	// unruly is the load that no plan can lower: other load, and devices under an override.
 	unruly []protocol.Watts
 }
@@ -50,18 +54,25 @@ func (r *Reader) surveyServes(changed bool) protocol.Millis {
 	return surveyLife
 }
 
+func (r *Reader) surveyedWithin(d protocol.Millis) bool {
+	age := r.owner.Now().Sub(r.survey.at)
+	return len(r.survey.transformers) == len(r.state.Transformers) && max(age, -age) < d
+}
+
 func (r *Reader) surveyed() *survey {
 	s := &r.survey
-	age := r.owner.Now().Sub(s.at)
-	if len(s.transformers) != len(r.state.Transformers) || max(age, -age) >= r.surveyServes(s.changed) {
+	if !r.surveyedWithin(r.surveyServes(s.changed)) {
 		r.surveyForecasts()
 	} else if !s.rebooked || r.owner.Now().Sub(s.ledgersAt) < r.surveyServes(true) {
 		return s
 	}
+	// A booking leaves most ledgers alone, and what those give holds to the end of the minute.
+	all := s.changed || s.ledgersAt == 0 || s.ledgersAt.Minute() != r.owner.Now().Minute()
 	s.rebooked, s.ledgersAt = false, r.owner.Now()
 	for i, t := range r.state.Transformers {
-		if view := &s.transformers[i]; view.ID != "" {
+		if view, changes := &s.transformers[i], r.owner.LedgerChanges(int32(i)); view.ID != "" && (all || changes != s.ledgerChanges[i]) {
 			r.describePeak(t, s.at.Minute(), &s.ahead[i], view)
+			s.ledgerChanges[i] = changes
 		}
 	}
 	return s
@@ -70,7 +81,7 @@ func (r *Reader) surveyed() *survey {
 func (r *Reader) surveyForecasts() {
 	s, n := &r.survey, len(r.state.Transformers)
 	*s = survey{at: r.owner.Now(), transformers: make([]schema.Transformer, n), meters: make([]forecast.MeterState, n), unruly: make([]protocol.Watts, n)}
-	s.ahead = make([]prospect, n)
+	s.ahead, s.ledgerChanges = make([]prospect, n), make([]uint64, n)
 	for _, section := range r.state.Sections {
 		outlook := r.models.Survey(section.Feeder, r.owner.Now())
 		for i := range outlook.Transformers {

@@ -14,8 +14,17 @@ import (
 )
 
 // Status has the counts and loads of the shard.
-func (r *Reader) Status() *schema.Status {
-	s := r.surveyed()
+func (r *Reader) Status() *schema.Status { return r.status(r.surveyed()) }
+
+// StatusAsSurveyed is Status with no new survey, and so is quick. It fails if the last is too old to show.
+func (r *Reader) StatusAsSurveyed() (*schema.Status, error) {
+	if !r.surveyedWithin(oldestShown) {
+		return nil, schema.Errorf(schema.Unavailable, "the shard is busy, and has no recent figures")
+	}
+	return r.status(&r.survey), nil
+}
+
+func (r *Reader) status(s *survey) *schema.Status {
 	status := &schema.Status{AsOf: s.at.Time(), Transformers: len(s.transformers), Outstanding: r.owner.Outstanding(schema.OutstandingQuery{})}
 	for _, t := range s.transformers {
 		status.Homes += t.Homes

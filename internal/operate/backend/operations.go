@@ -48,7 +48,9 @@ func (b *Backend) Status(ctx context.Context) (status schema.Status, _ error) {
 // StatusOf sums the devices and loads of some shards.
 func (b *Backend) StatusOf(ctx context.Context, shards []grid.Shard) (sum schema.Status, err error) {
 	b.glanceAtOrders(ctx, shards...)
-	replies, err := b.gatherAll(ctx, shards, owner.Request{Query: &owner.Query{Status: true}})
+	replies, err := b.statuses(ctx, func(ctx context.Context, query owner.Query) ([]shardReply, error) {
+		return b.gatherAll(ctx, shards, owner.Request{Query: &query})
+	})
 	if err != nil {
 		return sum, err
 	}
