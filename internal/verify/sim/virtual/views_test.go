@@ -23,7 +23,7 @@ timeline:
 - {at: d1 16:51, do: cut_links, scope: east, pct_of_devices: 100, for_min: 120}
 `
 
-// BenchmarkViews times two minutes of the live feed and of reports, for as many homes as one shard of six-million has:
+// BenchmarkViews times two minutes of views, for as many homes as one shard of six-million has:
 // early in a cut, and after a long silence. The checksum shows whether a change has altered any figure.
 func BenchmarkViews(b *testing.B) {
 	const samples = 24
@@ -58,16 +58,20 @@ func BenchmarkViews(b *testing.B) {
 			return took
 		}
 		for i, name := range []string{"early", "silent"} {
-			var live, report time.Duration
+			took := map[string]time.Duration{}
 			for sample := range protocol.Millis(samples) {
 				if err := p.play(b.Context(), p.world.Start.Add([]protocol.Millis{10, 58}[i]*protocol.OneMinute+(2+5*sample)*protocol.Second)); err != nil {
 					b.Fatal(err)
 				}
-				live += ask(owner.Query{Live: p.now})
-				report += ask(owner.Query{Reduction: &owner.ReductionQuery{Event: 1}})
+				took["live"] += ask(owner.Query{Live: p.now})
+				took["report"] += ask(owner.Query{Reduction: &owner.ReductionQuery{Event: 1}})
+				took["status"] += ask(owner.Query{Status: true})
+				took["alarms"] += ask(owner.Query{Alarms: true})
+				took["settled"] += ask(owner.Query{Settled: 1})
 			}
-			b.ReportMetric(float64(live.Milliseconds())/samples, name+"-live-ms")
-			b.ReportMetric(float64(report.Milliseconds())/samples, name+"-report-ms")
+			for view, sum := range took {
+				b.ReportMetric(float64(sum.Milliseconds())/samples, name+"-"+view+"-ms")
+			}
 		}
 		b.ReportMetric(float64(checksum%100_000), "checksum")
 	}
