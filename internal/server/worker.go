@@ -108,6 +108,9 @@ func (n *node) workerConfig(transport *peer.Transport) host.WorkerConfig {
 			Call: func(ctx context.Context, address string, request []byte) ([]byte, error) {
 				return transport.Call(ctx, address, peer.WorkerCall, bytes.NewReader(request))
 			},
+			Fetch: func(ctx context.Context, address string, request []byte) ([]byte, error) {
+				return transport.Fetch(ctx, address, peer.WorkerCall, bytes.NewReader(request))
+			},
 			Briefed: func(b *host.Briefing) {
 				if n.revocations.Set(b.ValidInvitations()); !slices.Equal(known, b.Servers) {
 					known = b.Servers

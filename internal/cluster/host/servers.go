@@ -209,6 +209,9 @@ func (s *servers) Call(ctx context.Context, to replica.ServerID, request []byte)
 	if !known {
 		return nil, replica.ErrUnreachable
 	}
+	if ctx.Value(copying{}) != nil && s.uplink.Fetch != nil {
+		return s.uplink.Fetch(ctx, address, request)
+	}
 	return s.uplink.Call(ctx, address, request)
 }
 

@@ -21,8 +21,8 @@ type Uplink struct {
 	Address string
 	// Servers returns addresses to start from. One that answers names the rest.
 	Servers func() []string
-	// Call reaches Host.HandleWorker on a server.
-	Call func(ctx context.Context, address string, request []byte) ([]byte, error)
+	// Call reaches Host.HandleWorker on a server. Fetch, if set, takes its place for a shard's copy.
+	Call, Fetch func(ctx context.Context, address string, request []byte) ([]byte, error)
 	// Briefed, if set, sees each briefing that the worker goes by, before it does.
 	Briefed func(*Briefing)
 }
@@ -129,10 +129,13 @@ func (w *Worker) hold(ctx context.Context, g *Shard, epoch uint64) error {
 	return context.Cause(ctx)
 }
 
+// copying marks the context of a call for a shard's copy.
+type copying struct{}
+
 func (w *Worker) fetch(ctx context.Context, g *Shard, f following) (answer, error) {
 	patience := leaseLasts
 	if f.Whole {
-		patience = startLimit
+		patience, ctx = startLimit, context.WithValue(ctx, copying{}, true)
 	}
 	ctx, cancel := w.WithTimeout(ctx, patience)
 	defer cancel()

@@ -2,7 +2,9 @@ package replica_test
 
 import (
 	"crypto/rand"
+	"crypto/sha512"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -103,6 +105,49 @@ func BenchmarkBurst(b *testing.B) {
 		pending.Wait()
 		return time.Since(began)
 	})
+}
+
+// BenchmarkOrder gives each of 128 groups an entry that takes 50 ms of a processor to apply, as a large call's decision does. It times
+// their leaders, and the slowest small commit meanwhile. The servers have a fifth of the processors each, or do not take turns.
+func BenchmarkOrder(b *testing.B) {
+	for name, cores := range map[string]int{"in turns": max(runtime.GOMAXPROCS(0)/5, 1), "all at once": 1 << 20} {
+		b.Run(name, func(b *testing.B) {
+			c := newCluster(b, 5, 129)
+			c.adjust = func(config *replica.Config) { config.Cores, config.CheckpointBytes = cores, 0 }
+			c.start(c.servers...)
+			c.awaitReady()
+			c.write(1)
+			work := make([]byte, 1<<20)
+			for _, s := range c.servers {
+				for _, l := range s.lists[1:] {
+					l.mu.Lock()
+					l.onApply = func() {
+						for range 25 {
+							sha512.Sum512(work)
+						}
+					}
+					l.mu.Unlock()
+				}
+			}
+			var slowest time.Duration
+			measure(b, func() time.Duration {
+				var left atomic.Int32
+				began := time.Now()
+				for group := replica.GroupID(1); int(group) < c.groups; group++ {
+					left.Add(1)
+					c.leader(group).Submit(group, 0, []byte("order"), func(any, error) { left.Add(-1) })
+				}
+				for left.Load() > 0 {
+					asked := time.Now()
+					c.writeTo(0)
+					slowest = max(slowest, time.Since(asked))
+				}
+				defer c.verify()
+				return time.Since(began)
+			})
+			b.ReportMetric(slowest.Seconds()*1000, "commit-ms")
+		})
+	}
 }
 
 // BenchmarkStarved counts elections in 20 s, while 64 goroutines that never rest share the cores. Use -cpu 2.

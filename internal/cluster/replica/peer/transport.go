@@ -77,11 +77,13 @@ type Transport struct {
 	config Config
 	server *http.Server
 	// client gives each request a connection. calls shares a few, so that a crowd of them takes no more files.
-	client, calls *http.Transport
-	arrivals      arrivals
-	waits         waits
-	ctx           context.Context
-	cancel        context.CancelFunc
+	// fetches is like client, but keeps no connection for the next.
+	client, calls, fetches *http.Transport
+
+	arrivals arrivals
+	waits    waits
+	ctx      context.Context
+	cancel   context.CancelFunc
 
 	mu      sync.Mutex
 	links   map[string]*link // by address
@@ -108,7 +110,8 @@ func New(config Config) *Transport {
 	multiplexing := &http.HTTP2Config{
 		MaxConcurrentStreams: maxCalls, MaxReceiveBufferPerStream: callWindow, MaxReceiveBufferPerConnection: callsWindow, PingTimeout: probeTimeout,
 	}
-	t.calls = t.client.Clone()
+	t.calls, t.fetches = t.client.Clone(), t.client.Clone()
+	t.fetches.DisableKeepAlives = true
 	t.calls.TLSClientConfig, t.calls.ForceAttemptHTTP2, t.calls.MaxConnsPerHost = speaking(config.ClientTLS, "h2", "http/1.1"), true, callConnections
 	t.calls.HTTP2 = new(*multiplexing)
 	t.calls.HTTP2.SendPingTimeout = pingAfter
@@ -226,6 +229,11 @@ func (t *Transport) serveCall(handler Handler) http.HandlerFunc {
 // reply. It gives up when that server stops answering clock probes.
 func (t *Transport) Call(ctx context.Context, address, handler string, request io.Reader) ([]byte, error) {
 	return t.call(ctx, t.calls, address, handler, request)
+}
+
+// Fetch is Call for a large reply, which gets a connection of its own. On a shared one it would hold up other calls, and all would share callsWindow for each round trip.
+func (t *Transport) Fetch(ctx context.Context, address, handler string, request io.Reader) ([]byte, error) {
+	return t.call(ctx, t.fetches, address, handler, request)
 }
 
 func (t *Transport) call(ctx context.Context, client *http.Transport, address, handler string, request io.Reader) ([]byte, error) {

@@ -46,7 +46,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newLoop(t *testing.T, handler Handler) *loop {
+func newLoop(t testing.TB, handler Handler) *loop {
 	dir := t.TempDir()
 	must(0, must(must(identity.NewAuthority("test")).Issue(identity.Node{Name: "a", Role: identity.Server})).Save(dir))
 	credentials := must(identity.Load(dir))
