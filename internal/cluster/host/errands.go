@@ -82,7 +82,7 @@ func without(claims []*claim, c *claim) []*claim {
 // Views give way too, since they would otherwise keep half of the processors.
 func (g *Shard) aheadOfPlanning(ctx context.Context, step func()) {
 	defer g.host.viewers.narrow()()
-	c := g.host.processors.claim(g.id, func() owner.Rank { return owner.Safety - 1 }, 0)
+	c := g.host.processors.claim(g.id, func() owner.Rank { return owner.Emergency - 1 }, 0)
 	defer g.host.processors.release(c)
 	if g.host.await(ctx, c.granted) == nil {
 		step()

@@ -317,7 +317,7 @@ func (s *section) reserve(r *Request) {
 // rankOf says how pressing an offer to an order is.
 func rankOf(order *shard.Order) Rank {
 	if order.Shed != "" {
-		return Safety
+		return Emergency
 	}
 	return Call
 }

@@ -11,6 +11,8 @@ const (
 	// A plan is repeated after firstRetry, and then after twice as long each time, up to longestRetry.
 	firstRetry   = 4 * protocol.Second
 	longestRetry = 256 * protocol.Second
+	// shedRetry takes the place of firstRetry for a shed's plans, which are few and cannot wait.
+	shedRetry = protocol.Second
 	// answerGap spares a device that sends a backlog of reports from getting its plan once for each.
 	answerGap = 2 * protocol.Second
 	// While a longQueue of unanswered plans shrinks by one in drainingShare each second, they are more likely
@@ -90,6 +92,9 @@ func (o *Owner) Reachable(now protocol.Instant, slot grid.Slot) {
 func (o *Owner) push(slot grid.Slot) {
 	c := &o.contacts[slot]
 	c.sentAt, c.answeredAt, c.retry = o.now, o.now, firstRetry
+	if o.servesShed(c.offered) {
+		c.retry = shedRetry
+	}
 	o.send(slot, protocol.Downlink{Plan: c.offered})
 	if !c.listed {
 		c.listed, o.mail.waiting = true, append(o.mail.waiting, slot)
@@ -128,8 +133,10 @@ func (o *Owner) arming() bool {
 	return len(o.contacts) >= longQueue && !o.elapsed(o.calledAt, armingTime)
 }
 
-// queued reports whether a device's plan, or its answer, is probably still waiting its turn on the way.
-func (o *Owner) queued(c *contact) bool { return o.mail.draining && !o.elapsed(c.issuedAt, queueTime) }
+// queued reports whether a device's plan, or its answer, is probably still waiting its turn on the way, and may wait for that.
+func (o *Owner) queued(c *contact) bool {
+	return o.mail.draining && !o.elapsed(c.issuedAt, queueTime) && !o.servesShed(c.offered)
+}
 
 func (o *Owner) send(slot grid.Slot, d protocol.Downlink) {
 	if d.Plan != nil {

@@ -154,7 +154,7 @@ func (o *Owner) Meter(now protocol.Instant, reading grid.MeterReading) {
 
 // Tick does what is due, but books at most one section, so that one booking
 // replicates while the next is made. It reports whether more is due now.
-// Withdrawals come first, then calls, then replanning, and previews last.
+// Withdrawals come first, then calls, then replanning, and previews last. A call that has waited long enough goes before them all.
 func (o *Owner) Tick(now protocol.Instant) (more bool) {
 	o.now = now
 	o.postMail()
@@ -165,7 +165,8 @@ func (o *Owner) Tick(now protocol.Instant) (more bool) {
 		o.dropOldQuotes()
 		o.upkeep()
 	}
-	return slices.ContainsFunc(o.sections, (*section).collect) || o.reconcile() || o.advance(&o.jobs) || o.replan() || o.advance(&o.previews)
+	return slices.ContainsFunc(o.sections, (*section).collect) || o.callOverdue() && o.advance(&o.jobs) ||
+		o.reconcile() || o.advance(&o.jobs) || o.replan() || o.advance(&o.previews)
 }
 
 // elapsed reports whether d has passed since t. If the clock has been set back by that much, so it has.

@@ -13,11 +13,12 @@ type Rank int32
 
 // The ranks.
 const (
-	Safety  Rank = iota // carries out a cancel, an exclusion, a derating or a shed
-	Trial               // works out the question that comes before a cancel or a shortening
-	Call                // answers a call or an extension
-	Wave                // goes on with a change once devices have answered its last plans
-	Routine             // keeps plans and expectations up to date
+	Emergency Rank = iota // answers a shed, which may come as every section carries out a cancel
+	Safety                // carries out a cancel, an exclusion or a derating
+	Trial                 // works out the question that comes before a cancel or a shortening
+	Call                  // answers a call or an extension
+	Wave                  // goes on with a change once devices have answered its last plans
+	Routine               // keeps plans and expectations up to date
 	Preview
 )
 
@@ -120,7 +121,7 @@ func (e *Errand) hasten(rank Rank) { e.rank.Store(int32(min(e.Rank(), rank))) }
 // stop ends the work at its next simulation. That takes no time, and others may be waiting for it, so it goes first.
 func (e *Errand) stop() {
 	e.stopped.Store(true)
-	e.hasten(Safety)
+	e.hasten(Emergency)
 }
 
 // useful stops an errand that is no longer wanted, and reports whether it goes on.

@@ -25,3 +25,6 @@ func (o *Owner) LeavesUnread(e *Errand) bool {
 	s := e.books
 	return s != nil && e == s.replanning && s.due(s.replanProblem(nil, s.admitted(0), nil)).Waiting
 }
+
+// ListTransformer makes a transformer's next wave due, as an answer does.
+func (o *Owner) ListTransformer(index int32) { o.list(index, false) }
