@@ -87,14 +87,13 @@ func (o *Owner) liftStranded(index int32) {
 	if o.timeInDoubt() {
 		o.marksOf(index) // no withdrawal does it meanwhile
 	}
-	pressing := func(m mark) bool { return m.Excluded || m.TooDeep }
-	if !o.elapsed(t.liftedAt, medicalLiftGap) || !slices.ContainsFunc(t.marks, pressing) {
+	if !o.elapsed(t.liftedAt, medicalLiftGap) || !slices.ContainsFunc(t.marks, mark.pressing) {
 		return
 	}
 	marks := o.marksOf(index)
 	for _, silent := range [...]bool{false, true} {
 		for _, m := range marks {
-			if !pressing(m) || o.silent(m.Slot) != silent || !silent && !o.elapsed(m.since, medicalPatience) || o.state.Lifting(m.Slot, now) || !o.stranded(m.Slot, now) {
+			if !m.pressing() || o.silent(m.Slot) != silent || !silent && !o.elapsed(m.since, medicalPatience) || o.state.Lifting(m.Slot, now) || !o.stranded(m.Slot, now) {
 				continue
 			}
 			lost := !silent && o.state.Devices[m.Slot].UnsureUntil == 0 && o.elapsed(m.since, protocol.OneMinute)

@@ -25,11 +25,14 @@ type transformerNews struct {
 	found  findings
 }
 
-// findings is what has been worked out about a listed transformer, and stands until it is upset or the minute ends.
+// findings is what has been worked out about a transformer, and stands until it is upset or the minute ends.
 type findings struct {
 	asOf                   moment
 	squeezed, knowsSqueeze bool
-	unmet                  []unmetFinding // by account
+	// noneLeaves means that it has no easingMarks. Only a device's first answer can bring one.
+	noneLeaves bool
+	// unmet is by account, and is kept only while it is listed.
+	unmet []unmetFinding
 }
 
 type unmetFinding struct {
@@ -79,8 +82,11 @@ func (o *Owner) followStatement(s *shard.Statement) {
 	d, sent := &o.state.Devices[s.Slot], o.contacts[s.Slot].offered
 	if sent == nil || s.Held != sent.Version || s.Declined > s.Held || len(s.Notes) > 0 || s.Plan != nil || s.PickingUp {
 		o.upsetHome(s.Slot)
-	} else if unmet := o.transformers[d.Transformer].found.unmet; int(d.Account) < len(unmet) {
-		unmet[d.Account].known = false
+		return
+	}
+	found := &o.transformers[d.Transformer].found
+	if found.noneLeaves = found.noneLeaves && o.held(s.Slot) != nil; int(d.Account) < len(found.unmet) {
+		found.unmet[d.Account].known = false
 	}
 }
 

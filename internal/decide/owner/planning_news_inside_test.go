@@ -3,6 +3,8 @@ package owner
 import (
 	"fmt"
 	"reflect"
+
+	"northmere.example/rebound/protocol"
 )
 
 // UpsetAll has the owner work everything out afresh.
@@ -14,6 +16,11 @@ func (o *Owner) StaleFinding() error {
 		for i, f := range o.findings(int32(index)).unmet {
 			if slot := t.Ledger.Accounts[i].Slot; f.known && !reflect.DeepEqual(f.Unmet, o.state.Unmet(slot, o.commandTime().Minute())) {
 				return fmt.Errorf("slot %d is remembered as %+v", slot, f.Unmet)
+			}
+		}
+		for _, a := range t.Ledger.Accounts {
+			if o.findings(int32(index)).noneLeaves && !a.Departed && o.leavingFrom(a.Slot) != nil {
+				return fmt.Errorf("slot %d is not known to be leaving", a.Slot)
 			}
 		}
 	}
@@ -28,3 +35,9 @@ func (o *Owner) LeavesUnread(e *Errand) bool {
 
 // ListTransformer makes a transformer's next wave due, as an answer does.
 func (o *Owner) ListTransformer(index int32) { o.list(index, false) }
+
+// GathersAnswers reports whether a transformer's next wave waits for others' answers.
+func (o *Owner) GathersAnswers(now protocol.Instant, index int32) bool {
+	o.now = now
+	return o.gathersAnswers(index)
+}

@@ -91,3 +91,37 @@ func TestWaitingForAnswersDelaysNoPlan(t *testing.T) {
 		t.Error("waiting spared no reading")
 	}
 }
+
+// A shard with a long queue of unanswered plans tries no wave for each answer.
+func TestGatheringAnswersEndsWithAnUpsetOrInTime(t *testing.T) {
+	r := newRig(t, 60, 20)
+	r.reserve(r.order(1))
+	r.each(func(h *home) { h.deaf = true })
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: r.order(1)})
+	gathers := func(transformer int32) bool {
+		r.owner.ListTransformer(transformer)
+		r.settle()
+		return r.owner.GathersAnswers(r.now, transformer)
+	}
+	if !gathers(0) || !gathers(1) || !gathers(2) {
+		t.Fatal("a wave would be tried for each answer")
+	}
+	excluded := r.homes[0]
+	before := len(r.sent[excluded.device])
+	r.edit(excluded, func(row *grid.Home) { row.OptOuts = grid.Spans{{From: r.minute(0), Until: r.minute(600)}} })
+	if len(r.sent[excluded.device]) == before || gathers(0) {
+		t.Error("an exclusion waits for its neighbours' answers")
+	}
+	row := r.state.Transformers[1].Transformer
+	row.Limit /= 2
+	if r.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{row}}}); gathers(1) {
+		t.Error("a derating waits for answers")
+	}
+	if !gathers(2) {
+		t.Fatal("the queue has gone")
+	}
+	r.now = r.now.Add(15 * protocol.Second)
+	if r.owner.GathersAnswers(r.now, 2) {
+		t.Error("the wait has no end")
+	}
+}

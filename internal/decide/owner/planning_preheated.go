@@ -20,7 +20,10 @@ func (o *Owner) easesOut(index int32) bool { return o.easingOut() && len(o.easin
 
 // easingMarks returns a mark for each such device on a transformer.
 func (o *Owner) easingMarks(index int32) (marks []mark) {
-	accounts := o.state.Transformers[index].Ledger.Accounts
+	found, accounts := o.findings(index), o.state.Transformers[index].Ledger.Accounts
+	if found.noneLeaves {
+		return nil
+	}
 	for i := range accounts {
 		if accounts[i].Departed {
 			continue
@@ -29,6 +32,7 @@ func (o *Owner) easingMarks(index int32) (marks []mark) {
 			marks = append(marks, mark{Mark: reconcile.Mark{Slot: accounts[i].Slot, Events: events}})
 		}
 	}
+	found.noneLeaves = len(marks) == 0
 	return marks
 }
 

@@ -40,6 +40,9 @@ type backlog struct {
 	// wavedAt is when it was last sent withdrawals, and liftedAt when a lost plan was last lifted there.
 	wavedAt, liftedAt protocol.Instant
 	waves             int
+	// reviewedAt is when a wave was last tried, and reviewedUpsets what upsetsOf gave then.
+	reviewedAt     protocol.Instant
+	reviewedUpsets uint64
 	// slowest is the account whose answer was last waited for.
 	slowest int
 	// crampedIn is the last minute in which no stranded device could be lifted.
@@ -56,6 +59,8 @@ type mark struct {
 	// planned means that nothing is to be withdrawn: the planner lets it go as room allows.
 	planned bool
 }
+
+func (m mark) pressing() bool { return m.Excluded || m.TooDeep }
 
 // followBacklog lists the transformers on which an applied command may have left something to withdraw.
 func (o *Owner) followBacklog(result *shard.Result) {
@@ -208,10 +213,11 @@ func (s *section) withdraw(planning bool) {
 	book := &shard.Book{Section: s.index, Withdrawal: true}
 	for _, index := range s.members {
 		t := &o.transformers[index]
-		if t.due = t.due || t.deferred && !planning; !t.due || o.awaitsAnswers(index) {
+		if t.due = t.due || t.deferred && !planning; !t.due || o.awaitsAnswers(index) || o.gathersAnswers(index) {
 			continue
 		}
 		street := o.street(index)
+		t.reviewedAt, t.reviewedUpsets = o.now, o.upsetsOf(index)
 		t.due, t.deferred, street.Planning, street.Forecast.Running = false, planning, planning, s.needs(index)
 		work, bare := o.review(index), o.lacksForecast(street.Transformer)
 		if without := o.withoutLostSupply(street.Transformer, street.Now); without.Normal != nil {
@@ -301,6 +307,14 @@ func (o *Owner) simulateHolds(index int32) *planner.TimedStreet {
 func (o *Owner) awaitsAnswers(index int32) bool {
 	t := &o.transformers[index]
 	return t.waves >= briskWaves && !o.elapsed(t.wavedAt, protocol.OneMinute) || !o.elapsed(t.wavedAt, wavePatience) && o.owedAnswer(index)
+}
+
+// gathersAnswers reports whether a transformer's next wave waits for answers to the planner's plans too. It does so only while they come
+// by the thousand, since a wave would be tried after each. It stays due meanwhile. An upset ends the wait, and no exclusion or derating has one.
+func (o *Owner) gathersAnswers(index int32) bool {
+	t := &o.transformers[index]
+	return len(o.mail.waiting) >= longQueue && !o.elapsed(t.reviewedAt, wavePatience) && t.reviewedUpsets == o.upsetsOf(index) &&
+		!slices.ContainsFunc(t.marks, mark.pressing) && !o.squeezed(index) && o.owedAnswer(index)
 }
 
 // owedAnswer reports whether a reachable device on a transformer has a plan to answer. It is asked after each answer, so it begins with the one that it last found.
