@@ -32,7 +32,7 @@ func (r *round) simulateWarm() {
 		if try == 2*allocate.Tries {
 			most = math.MaxInt
 		}
-		whole := r.SimulateUnlessChilled(most)
+		whole := r.SimulateUnlessChilled(most, !r.problem.capacityOnly)
 		chilled, count := r.chilled()
 		last := whole && count <= most
 		// Where leaving homes out has only chilled others, more of it would too. A whole simulation finds more than part of one.

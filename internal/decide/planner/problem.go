@@ -29,9 +29,9 @@ type Problem struct {
 	// Feedback, unless it is nil, has a cut under way steered. It is called once a minute, by Due if that comes first.
 	Feedback func() Feedback
 
-	// rough is for Roughly.
-	rough bool
-	work  *Work
+	// rough is for Roughly, and capacityOnly for Reach, which reads nothing of the hours after the cuts.
+	rough, capacityOnly bool
+	work                *Work
 	// holds is nil unless its timed holds have been seen to.
 	holds *holdings
 	// protecting is what protection will look at in this turn. It goes before any trim.

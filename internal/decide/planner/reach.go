@@ -9,6 +9,7 @@ func Reach(p Problem, order Ask) (protocol.Watts, *Sizing) {
 		return reachWithHolds(p, order)
 	}
 	order.Ask, order.Shape, order.Promised, order.proposed = everything, nil, 0, true
+	p.capacityOnly = true
 	part := partFor(p.Section, p.Asks, &order, max(order.Start, order.Earlier.End()))
 	n := around(part.of(p), order)
 	whole, sizing := wholeOffer(p.Sized, func(at pitch) Offer { return n.weigh(order, at) })

@@ -111,3 +111,20 @@ func testSizedOnce(t *testing.T, length protocol.Minute) (kept, searched float32
 	}
 	return kept, searched
 }
+
+func TestARaiseOfALargeEventIsSimulatedOnlyAsFarAsChillsShow(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	s := newStreet(t, 60, 49_000, 4)
+	for _, notice := range []protocol.Minute{10, 180} {
+		var briefly, fully Work
+		order, p := s.order(notice, 180, 0), s.problem()
+		order.Ask, order.Pool, order.proposed, p.work = everything, 4*s.homes(), true, &briefly
+		most, _ := Reach(p, order)
+		p.work = &fully
+		whole := around(p, order).weigh(order, pitch{aim: everything})
+		if most == 0 || most != whole.Capacity || 5*briefly.Steps > 4*fully.Steps {
+			t.Errorf("with %d minutes' notice it reaches %d W after %+v, and through the night %d W after %+v", notice, most, briefly, whole.Capacity, fully)
+		}
+	}
+}

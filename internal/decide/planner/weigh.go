@@ -225,9 +225,11 @@ func (n *neighbourhood) try(order Order, at pitch) Offer {
 			offer.Shares[i].Firm, offer.Shares[i].Bound = 0, BoundReach
 		}
 	}
-	if offer.Firm > 0 {
+	switch {
+	case p.capacityOnly:
+	case offer.Firm > 0:
 		offer.Later = r.sketch(&order)
-	} else if !order.Shed {
+	case !order.Shed:
 		offer.Load = r.loadAsPlanned()
 	}
 	return offer

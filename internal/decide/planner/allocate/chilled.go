@@ -7,9 +7,9 @@ import "northmere.example/rebound/protocol"
 const chillsShow protocol.Minute = 120
 
 // SimulateUnlessChilled simulates new plans, and reports whether it has seen them through. A section
-// with a sample gives up soon after the cut if more than so many homes are chilled by then.
-func (x *Section) SimulateUnlessChilled(most int) bool {
-	x.chilled = chilled{most: most, watched: x.sampled != nil}
+// with a sample gives up soon after the cut if more than so many homes are chilled by then. If not, it goes on only if the plans are wanted.
+func (x *Section) SimulateUnlessChilled(most int, wanted bool) bool {
+	x.chilled = chilled{most: most, watched: x.sampled != nil, wanted: wanted}
 	x.Simulate(Afresh, x.Overrides.Rate)
 	x.chilled.watched = false
 	return !x.chilled.tooMany
@@ -17,11 +17,11 @@ func (x *Section) SimulateUnlessChilled(most int) bool {
 
 // chilled is how such a simulation is watched.
 type chilled struct {
-	most             int
-	watched, tooMany bool
+	most                     int
+	watched, wanted, tooMany bool
 }
 
-// givesUp reports whether it does so as step k begins.
+// givesUp reports whether it stops as step k begins.
 func (x *Section) givesUp(k int) bool {
 	c := &x.chilled
 	if !c.watched || x.Steps[k].From < x.CutEnd()+chillsShow {
@@ -40,5 +40,5 @@ func (x *Section) givesUp(k int) bool {
 		marked[i].mayChill, c.tooMany = true, count > c.most // the rest of its plan may chill it yet
 	}
 	c.watched = false
-	return c.tooMany
+	return c.tooMany || !c.wanted
 }
