@@ -53,19 +53,21 @@ func (x *Section) fallsInStep(s *Site, neighbours circle, u *Unit, k int, elapse
 	if own.pace == 0 {
 		return false
 	}
+	if !x.Local && !s.starved && x.echoesTooMuch(k, own.middle) {
+		return true
+	}
 	var crowd float32
 	for i := range neighbours {
 		if r := &neighbours[i].rhythm; r.pace > 0 { // most are still held, and have none
 			crowd += r.at(own.middle)
 		}
 	}
-	if crowd > u.Full || x.runsIntoOthers(s, u, own, k, elapsed) {
-		return true
-	}
-	if x.Local || s.starved {
-		return false
-	}
-	for k+1 < len(x.Steps) && x.Steps[k+1].Elapsed <= own.middle {
+	return crowd > u.Full || x.runsIntoOthers(s, u, own, k, elapsed)
+}
+
+// echoesTooMuch reports whether freed homes take the section past its ceiling so many hours in, which is in step k or later.
+func (x *Section) echoesTooMuch(k int, elapsed float32) bool {
+	for k+1 < len(x.Steps) && x.Steps[k+1].Elapsed <= elapsed {
 		k++
 	}
 	return x.echo[k] > max(0, x.Recovery[k]-x.Feeder.Baseline[k])
