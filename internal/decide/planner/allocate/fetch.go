@@ -3,8 +3,8 @@ package allocate
 // Each step passes twice over every unit, and those of a large section do not fit a processor's own cache. Met one by one among
 // the rules, each read from memory stalls it. In one tight loop, dozens are on their way at once. See journal/a-cheaper-offer.md.
 
-// cachedUnits is about the most units that do fit. With fewer, that loop would only add work.
-const cachedUnits = 2000
+// cachedUnits is about the most units for which that loop costs more than it saves.
+const cachedUnits = 4000
 
 // fetch brings what step k needs of a site into the cache: a field from every 64 bytes or so of each unit, and then the series.
 func (x *Section) fetch(s *Site, k int) {
