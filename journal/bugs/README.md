@@ -240,6 +240,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An emergency cut that is changed as it takes over never does](changed_emergency_cut_never_begins_sooner.md)
 - [A new notice had the id of an old one](changed_notice_repeats_an_id.md)
 - [A change of Home Assistant's units lost the resident's setting](changed_units_lose_residents_setting.md)
+- [A new target, and a change to a home that had moved, waited behind operators' views](changes_wait_behind_views.md)
 - [A shard that kept changing owner learned nothing, and misreported its cuts](changing_owners_learn_nothing.md)
 - [A charger's password was sent in the clear, and any card was accepted](charger_in_the_clear_takes_any_card.md)
 - [A charger with a password of its own could connect without TLS](charger_password_allows_ws.md)
@@ -1329,6 +1330,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A statement with its own request id was issued with no question](statement_issued_without_asking.md)
 - [A statement left out an event that retention had erased](statement_leaves_out_erased_event.md)
 - [A statement could have half of an import](statement_mixes_two_imports.md)
+- [On busy shards, `status` lacked its load figures](status_lacks_figures_behind_views.md)
 - [A server that was cut off said that nothing was outstanding](status_outstanding_zero.md)
 - [A holdout steered cuts under their promises](steering_lags_behind_holdout.md)
 - [A run that was stopped early still made its next call](step_at_the_end_of_a_run.md)

@@ -5,17 +5,22 @@ import (
 
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 
-func TestAStatusAsSurveyedNeedsNoPlaceAmongTheViews(t *testing.T) {
-	h := New(Surroundings{Shards: 2, Scheduler: sched.Machine{}, Clock: stoppedClock(1), Viewers: 1})
-	h.viewers.admit(h.shards[0], false)
-	g, answered := h.shards[1], map[bool]bool{}
-	for _, asSurveyed := range []bool{false, true} {
-		post(g.queueFor(&owner.Request{Query: &owner.Query{Status: true, AsSurveyed: asSurveyed}}), func(*owner.Owner, protocol.Instant) { answered[asSurveyed] = true })
-	}
-	if g.admittedTurn(t.Context(), false); answered[false] || !answered[true] {
-		t.Errorf("answered afresh: %t, and as surveyed: %t", answered[false], answered[true])
+func TestWhatAChangeOrAGlanceWaitsForNeedsNoPlaceAmongTheViews(t *testing.T) {
+	for name, query := range map[string]owner.Query{
+		"a status as surveyed": {Status: true, AsSurveyed: true}, "the rest of a cut": {Rest: &owner.RestQuery{}},
+		"emigrants": {Emigrants: true}, "their answers": {Answered: []shard.Emigrant{{}}},
+	} {
+		h := New(Surroundings{Shards: 2, Scheduler: sched.Machine{}, Clock: stoppedClock(1), Viewers: 1})
+		h.viewers.admit(h.shards[0], false)
+		g, viewed, answered := h.shards[1], false, false
+		post(g.queueFor(&owner.Request{Query: &owner.Query{Status: true}}), func(*owner.Owner, protocol.Instant) { viewed = true })
+		post(g.queueFor(&owner.Request{Query: &query}), func(*owner.Owner, protocol.Instant) { answered = true })
+		if g.admittedTurn(t.Context(), false); viewed || !answered {
+			t.Errorf("%s was answered: %t, and a view before it: %t", name, answered, viewed)
+		}
 	}
 }

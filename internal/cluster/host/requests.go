@@ -73,7 +73,7 @@ func onlyReads(request *owner.Request) bool { return request.Query != nil || req
 
 func (g *Shard) queueFor(request *owner.Request) chan input {
 	switch q := request.Query; {
-	case q != nil && (q.Outstanding != nil || q.Home != "" || q.AsSurveyed):
+	case q != nil && (q.Outstanding != nil || q.Home != "" || q.AsSurveyed || q.Rest != nil || q.Emigrants || q.Answered != nil):
 		return g.brief.queue
 	case q != nil || request.Preview != nil || request.History != nil || request.Houses != nil:
 		return g.optional.queue
