@@ -1324,6 +1324,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Minutes that a stand-in measures stayed wrongly paid after the models returned](stand_in_underpays_cut.md)
 - [A winter in standard time was refused, with no cause](standard_time_winter_is_refused.md)
 - [A bridge that started from a copy blamed the residents](standby_copy_blames_residents.md)
+- [With no servers, an OpenADR standby left a room set to 10.6 °C](standby_keeps_hold_below_lowest_floor.md)
 - [Clocks that were all ahead for seven days made retention erase recent events](standing_gap_erases_record.md)
 - [An offer that stood named events which had been replaced](standing_offer_names_old_events.md)
 - [A statement could be issued for a period that was not over](statement_issued_by_unproven_time.md)

@@ -199,14 +199,20 @@ func (s *state) cancel(resource, id string, landBy protocol.Minute, now protocol
 // Urgent says that one of them takes a hold away for a resident's sake.
 func (s *state) news(now, distributedAt protocol.Instant) (some, urgent bool) {
 	for resource := range s.Events {
-		for _, e := range s.live(resource, now) {
-			t := e.next
-			// A cancellation that is too late to be repeated may still be landing.
-			if t == nil && !e.Answered && now.Sub(distributedAt) >= offerTime && e.Told.lateBy(now, 0) == e.Told.lateBy(now, protocol.WriteTime) {
-				t = e.Told
-			}
-			some, urgent = some || t != nil, urgent || t != nil && t.Cancelled && t.LandBy == 0
+		its, pressing := s.newsOf(resource, now, distributedAt)
+		some, urgent = some || its, urgent || pressing
+	}
+	return some, urgent
+}
+
+func (s *state) newsOf(resource string, now, distributedAt protocol.Instant) (some, urgent bool) {
+	for _, e := range s.live(resource, now) {
+		t := e.next
+		// A cancellation that is too late to be repeated may still be landing.
+		if t == nil && !e.Answered && now.Sub(distributedAt) >= offerTime && e.Told.lateBy(now, 0) == e.Told.lateBy(now, protocol.WriteTime) {
+			t = e.Told
 		}
+		some, urgent = some || t != nil, urgent || t != nil && t.Cancelled && t.LandBy == 0
 	}
 	return some, urgent
 }

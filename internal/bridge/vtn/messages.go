@@ -198,7 +198,7 @@ func (s *Server) converse(m *message, answer *reply, now protocol.Instant) {
 	switch m.XMLName.Local {
 	case "oadrPoll":
 		switch news, urgent := s.state.news(now, s.distributedAt); {
-		case news && s.mayDistribute(now), urgent && !s.state.Stale && now.Sub(s.doubtedAt) >= urgentWait:
+		case news && s.mayDistribute(now), s.cannotWait(urgent, now):
 			distribute()
 		case len(s.state.Wanted) > 0:
 			answer.name, answer.Reports = "oadrCreateReport", s.state.Wanted

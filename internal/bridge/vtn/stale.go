@@ -17,8 +17,10 @@ import (
 const (
 	// lastWordWait is how long the dispatcher's last word is followed by none before the rest are taken to be no devices of its own.
 	lastWordWait = protocol.OneMinute
-	// urgentWait is how long a removal for a resident's sake waits for an inquiry. A stale state waits it out, since what it lacks would be cancelled.
+	// urgentWait is how long a removal for a resident's sake waits for an inquiry.
 	urgentWait = 2 * lastWordWait
+	// A copy that is no older than freshCopy can lack few holds.
+	freshCopy = 10 * protocol.OneMinute
 )
 
 // inquiry is the asking since the state was last put in doubt, at doubtedAt.
@@ -59,6 +61,24 @@ func (s *Server) mayDistribute(now protocol.Instant) bool {
 	return true
 }
 
+// cannotWait reports whether the events must go out for a resident's sake, though the inquiry is not over. Urgent is as news gives it.
+// Whatever a stale state lacks is cancelled by that, and those rooms restart together. So unless it is a fresh copy, it waits until a room is near the lowest floor.
+func (s *Server) cannotWait(urgent bool, now protocol.Instant) bool {
+	switch {
+	case now.Sub(s.doubtedAt) < urgentWait:
+		return false
+	case !s.state.Stale, urgent && s.copiedAt != 0 && s.startedAt.Sub(s.copiedAt) <= freshCopy:
+		return urgent
+	}
+	for i, id := range s.config.Resources {
+		_, removing := s.state.newsOf(id, now, s.distributedAt)
+		if r := &s.resources[i]; r.chilled(now) && (removing || r.seemsHeld() && now.Sub(s.distributedAt) >= offerTime) {
+			return true
+		}
+	}
+	return false
+}
+
 // Vouch implements driver.Forgetful.
 func (s *Server) Vouch(thermostat int, acknowledged protocol.Acknowledged) {
 	s.mu.Lock()
@@ -68,7 +88,7 @@ func (s *Server) Vouch(thermostat int, acknowledged protocol.Acknowledged) {
 		return
 	}
 	if s.state.behind(resource, acknowledged, now) {
-		if r.stale = true; !s.state.Stale {
+		if r.stale, s.copiedAt = true, 0; !s.state.Stale {
 			s.doubt(now)
 			s.markStale()
 		}

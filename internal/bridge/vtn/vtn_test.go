@@ -450,6 +450,36 @@ func TestAnUrgentRemovalFromACopyCancelsNoOtherHold(t *testing.T) {
 	m.expectEvents("once every booking is known", "cancelled PT90M", "far PT30M")
 }
 
+func TestWithNoServersACopyKeepsTheLowestFloor(t *testing.T) {
+	const waits, sends = "oadrResponse", "oadrDistributeEvent"
+	for name, c := range map[string]struct {
+		age          protocol.Millis
+		knows        bool
+		indoor, want string
+	}{
+		"a fresh copy":                         {protocol.OneMinute, true, "20", sends},
+		"an old copy":                          {protocol.Hour, true, "14", waits},
+		"an old copy, near the floor":          {protocol.Hour, true, "13.4", sends},
+		"an unknown hold":                      {protocol.OneMinute, false, "12", waits},
+		"an unknown hold, under its own swing": {protocol.OneMinute, false, "11.6", sends},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMaker(t)
+			if c.knows {
+				m.hold(1, 100)
+			}
+			m.config.Copied, m.config.CopiedAt = true, m.config.Now().Add(-c.age)
+			m.reopen()
+			m.read("21")
+			m.wait(5)
+			if m.readAt(c.indoor, "12.5"); c.knows {
+				m.remove(0)
+			}
+			m.send("oadrPoll", "", c.want)
+		})
+	}
+}
+
 func TestAStandbySendsATakeBackThatCanStillLandInPlaceOfTheHold(t *testing.T) {
 	for freeBy, later := range map[protocol.Minute]string{25: "active PT90M", 130: "cancelled PT90M"} {
 		m := newMaker(t)
