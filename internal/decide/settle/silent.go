@@ -30,11 +30,8 @@ type silentDevice struct {
 	doubted          []doubted
 }
 
-// silenceOf returns that of an account which is still being measured, or nil. Nothing final rests on it.
+// silenceOf returns an account's, or nil. It lasts until the sheet is next booked, at the latest. An account is concluded without it.
 func (b *Book) silenceOf(s *sheet, a *account, held forecast.Held, until protocol.Instant) *silence {
-	if until >= a.until().Start() {
-		return nil
-	}
 	if q := a.silence; q == nil || q.minute != until.Minute() || !slices.Equal(q.booked, a.minutes) {
 		a.silence = b.estimateSilence(s, a, held, until)
 	}
@@ -65,7 +62,7 @@ func (b *Book) estimateSilence(s *sheet, a *account, held forecast.Held, until p
 		if longSilent(e) && sample.At <= e.at {
 			b.standIn(&spare, e, nil, sample, &p)
 			p.withheld = &silentDevice{minute: q.minute}
-			spare.estimate(sample, (q.minute + 1).Start(), held, &p, overrideRate)
+			spare.estimate(sample, min(q.minute+1, a.until()).Start(), held, &p, overrideRate)
 			p.withheld.rows, q.devices[e] = spare.rows, p.withheld
 		}
 	})

@@ -45,6 +45,15 @@ func TestViewsOfManySilentDevicesEstimateTheirGapsOnceAMinute(t *testing.T) {
 		h.book.SetEvent(Event{ID: 1, Feeder: "F", Start: start, End: end + 30, Admitted: 3000})
 	})
 	compare("after an extension")
+	for _, after := range []protocol.Minute{-1, 0, 5} {
+		minute := end + 30 + Recovery + after
+		both(func(h *homes) { h.runUntil(minute) })
+		compare("as its recovery ends")
+		both(func(h *homes) { h.book.Tick(minute.Start().Add(10*protocol.Second), h.held) })
+		if lookups := compare("as its recovery ends"); lookups > 0 {
+			t.Errorf("a later view, %d minutes after the recovery, went through %d gaps again", after, lookups)
+		}
+	}
 	both(func(h *homes) { h.silent = false; h.runUntil(h.now + 10) })
 	compare("once they are back")
 }
