@@ -59,12 +59,11 @@ func (b *Book) Rows(id protocol.EventID, held forecast.Held) (homes []Row, moved
 		claims = b.claims(id, held)
 	}
 	movers, pools, byAccount := b.movers(id), poolsOf(claims), map[*account][]claim{}
-	for i := range claims {
-		c := &claims[i]
+	for _, c := range claims {
 		if c.Terms != nil && !c.account.final {
 			c.Terms.Share, c.Terms.HeldShare = pools[c.account].sure.share(), pools[c.account].held.share()
 		}
-		byAccount[c.account] = claims[i-len(byAccount[c.account]) : i+1] // an account's come together
+		byAccount[c.account] = append(byAccount[c.account], c)
 	}
 	if slices.ContainsFunc(claims, func(c claim) bool { return c.row.leftOut && !c.account.stores() }) {
 		var stayed []Part
