@@ -72,16 +72,21 @@ func (h *Host) brief(worker string) answer {
 	if zone := h.control.timeZone.Load(); zone != nil {
 		b.TimeZone = zone.String()
 	}
-	for _, m := range h.Node.Status().Members {
+	status := h.Node.Status() // before any tenure, which is then at least as fresh
+	for _, m := range status.Members {
 		b.Servers = append(b.Servers, m.Address)
 	}
 	for _, g := range h.shards {
 		t := g.tenure.Load()
-		if t.term == 0 {
+		l := lead{Shard: g.id, Term: t.term}
+		// A new leader may take many seconds over its backlog. It knows the lease once no entry that could change that is left.
+		if group := status.Groups[g.id]; group.Informed {
+			l.Term = group.Term
+		}
+		if l.Term == 0 {
 			continue
 		}
-		l := lead{Shard: g.id, Term: t.term}
-		if t.holder.Worker == worker && !h.wentBackSince(t.overruled, t.term) {
+		if t.holder.Worker == worker && !h.wentBackSince(t.overruled, l.Term) {
 			l.Epoch, l.Run = t.epoch, t.holder.Run
 		}
 		b.Leads = append(b.Leads, l)

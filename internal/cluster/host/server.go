@@ -72,7 +72,7 @@ func Open(config Config) (*Server, error) {
 	if preloaded := config.Clock.Simulated() && config.Restore.At.IsZero(); !preloaded {
 		setup.Rebase = config.Restore.Rebase(config.Clock)
 	}
-	setup.Machines, setup.Cores = s.Machines(), sched.Cores
+	setup.Machines, setup.Cores, setup.Pressing = s.Machines(), sched.Cores, shard.ChangesEnrolment
 	migrate.Equip(&setup)
 	var err error
 	if s.Node, err = replica.Open(setup); err != nil {

@@ -105,6 +105,8 @@ type Config struct {
 	Log  *slog.Logger
 	FS   vfs.FS
 	Dial peer.Dialer
+	// Pressing is described on core.Config.
+	Pressing Pressing
 	// Cores is how many processors the state machines may keep busy.
 	Cores int
 	// WorkerOf and HandleWorker are described on peer.Config.

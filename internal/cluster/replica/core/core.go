@@ -44,7 +44,9 @@ type Config struct {
 	CheckpointBytes int
 	// AuditEvery is how often replicas of small states compare them. The default is a minute.
 	AuditEvery time.Duration
-	Log        *slog.Logger
+	// Pressing picks out the entries that GroupStatus.Informed waits for. The default is all.
+	Pressing Pressing
+	Log      *slog.Logger
 }
 
 // Core is one server's part in every group.
@@ -56,6 +58,8 @@ type Core struct {
 	log     *slog.Logger
 	random  *rand.Rand
 	now     ticks
+
+	pressing Pressing
 
 	groups []*group // the host's, then the roster's
 	roster Roster
@@ -130,6 +134,7 @@ func Start(config Config, disk *store.Store, machines []StateMachine) (*Core, []
 		foundingTerms: config.Identity.FoundingTerms,
 		auditEvery:    ticks(cmp.Or(config.AuditEvery, defaultAuditEvery) / TickInterval),
 		log:           config.Log,
+		pressing:      config.Pressing,
 		random:        rand.New(rand.NewPCG(config.Incarnation, config.Identity.Server)),
 		lastRead:      config.Incarnation >> 1, // so that an answer meant for an earlier run matches nothing
 	}

@@ -204,7 +204,7 @@ func (g *group) observe(ready *raft.Ready) {
 	g.restartElection(g.term != term && g.leader == 0)
 	g.endLeadership()
 	if g.role == raft.StateLeader {
-		g.leadership = &leadership{since: g.core.now, inherited: g.last.Index}
+		g.leadership = &leadership{since: g.core.now, inherited: g.last.Index, informedAt: g.lastPressing()}
 	}
 	g.resendReads()
 }

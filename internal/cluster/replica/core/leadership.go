@@ -47,6 +47,8 @@ type leadership struct {
 	// inherited is the last index of earlier terms. removals are those that the roster's leader has proposed since.
 	inherited uint64
 	removals  []ServerID
+	// informedAt is an index that no pressing entry of an earlier term follows.
+	informedAt uint64
 	// commits has the commit index at each of the last few seconds, oldest first.
 	commits [lagSeconds + 1]uint64
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -65,6 +66,29 @@ func (g *group) review() {
 // mayWait reports whether a committed entry can be put off. Raft will not campaign until a change of voters is applied.
 func (g *group) mayWait(e *pb.Entry) bool {
 	return g.postponing() && e.GetType() == pb.EntryNormal && !g.postponed.pressing(e.GetData())
+}
+
+// lastPressing returns how far the state machine must apply to have had every pressing entry in the log.
+func (g *group) lastPressing() uint64 {
+	first, _ := g.log.FirstIndex()
+	stored, _ := g.log.LastIndex()
+	if first = max(first, g.applied+1); g.core.pressing == nil || g.durable != g.last || first > stored {
+		return g.last.Index
+	}
+	entries, err := g.log.Entries(first, stored+1, math.MaxUint64)
+	must(err)
+	for _, e := range slices.Backward(entries) {
+		if e.GetType() == pb.EntryNormal && g.core.pressing(e.GetData()) {
+			return e.GetIndex()
+		}
+	}
+	return first - 1
+}
+
+// informed is GroupStatus.Informed.
+func (g *group) informed() bool {
+	l := g.leadership
+	return l != nil && g.commit > l.inherited && g.applied >= l.informedAt && !g.audit.astray
 }
 
 // catchUp gives the applier all that was postponed.

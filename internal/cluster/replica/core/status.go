@@ -66,6 +66,9 @@ type GroupStatus struct {
 	Voters                []ServerID
 	// HandedBy is the leader that handed the group to this server for this term, or zero.
 	HandedBy ServerID
+	// Informed means that this server leads, has committed in this term, and has applied every Pressing entry of earlier ones.
+	// It may have many others left to apply before its state machine is told to lead.
+	Informed bool
 }
 
 func (s *Status) noteHearing(id ServerID, all, indirect []ServerID) {
@@ -94,6 +97,7 @@ func (c *Core) Status() Status {
 		if g != roster {
 			status.Groups = append(status.Groups, GroupStatus{
 				Leader: g.leader, Term: g.term, Commit: g.commit, Applied: g.applied, Voters: g.configuration.Voters, HandedBy: g.handedBy(),
+				Informed: g.informed(),
 			})
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/verify/short"
 )
 
@@ -114,6 +115,50 @@ func TestNoServersFailureMovesAWorkersShard(t *testing.T) {
 		if f.pass(2 * second); f.counts["lease"] != leases || f.counts["owner on a worker"] != owners {
 			t.Errorf("%d leases moved", f.counts["lease"]-leases)
 		}
+	})
+}
+
+// holdUp keeps every server but shard 1's leader from applying its entries for a time, and returns that leader.
+func (f *fleet) holdUp(d millis) (leader *process) {
+	for _, p := range f.processes() {
+		if p.watched[1].leading {
+			leader = p
+		} else {
+			p.appliesFrom = map[core.GroupID]millis{1: f.now + d}
+		}
+	}
+	return leader
+}
+
+func TestALeaseOutlastsANewLeadersBacklog(t *testing.T) {
+	short.Skip(t)
+	onWorkers(t, func(f *fleet) {
+		w, leases := f.ownerOf(1), f.counts["lease"]
+		leader := f.holdUp(10 * second)
+		f.pass(second)
+		leader.halt(true)
+		if f.pass(12 * second); f.ownerOf(1) != w || f.counts["lease"] != leases {
+			t.Errorf("%d leases moved", f.counts["lease"]-leases)
+		}
+		leader.boot()
+	})
+}
+
+func TestANewLeaderConfirmsNoLeaseThatItsBacklogEnds(t *testing.T) {
+	short.Skip(t)
+	onWorkers(t, func(f *fleet) {
+		w, leader := f.ownerOf(1), f.holdUp(20*second)
+		f.network.cut[route{w.machine, leader.machine}] = true
+		f.pass(3 * second)
+		if holder, _ := leader.server.host.Shard(1).Lease(); holder.Worker == w.name {
+			t.Fatal("it has kept its lease")
+		}
+		leader.halt(true)
+		f.pass(3 * second)
+		if owned, _ := w.host.Owned(); slices.Contains(owned, 1) {
+			t.Error("it still claims its shard")
+		}
+		leader.boot()
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/store"
+	"northmere.example/rebound/internal/state/shard"
 )
 
 // machine is a computer with a disk.
@@ -82,7 +83,7 @@ func (m *machine) boot() {
 	}
 	p.core, p.appliers, err = core.Start(core.Config{
 		Identity: *identity, Address: m.address, Hints: m.hints, Incarnation: p.incarnation,
-		CheckpointBytes: m.checkpointBytes, AuditEvery: m.auditEvery, Log: slog.New(slog.DiscardHandler),
+		CheckpointBytes: m.checkpointBytes, AuditEvery: m.auditEvery, Pressing: shard.ChangesEnrolment, Log: slog.New(slog.DiscardHandler),
 	}, data, machines)
 	must(err)
 	p.tasks = make([][]core.Task, len(p.appliers))
@@ -163,6 +164,8 @@ type process struct {
 	spoiled bool
 	// writesWaitUntil is the end of a time for which its disk hangs.
 	writesWaitUntil millis
+	// appliesFrom has, for some groups, the end of a time in which their appliers get nothing done.
+	appliesFrom map[core.GroupID]millis
 	// While it is paused, inputs wait in backlog.
 	pausedUntil millis
 	backlog     []func()
@@ -280,7 +283,7 @@ func (p *process) write(w *core.Write) {
 
 // runTasks runs the tasks that a group has waiting, after a delay.
 func (p *process) runTasks(group core.GroupID) {
-	p.later(p.between(0, p.applyTime), func() {
+	p.later(max(p.between(0, p.applyTime), p.appliesFrom[group]-p.now), func() {
 		tasks := p.tasks[group]
 		p.tasks[group] = nil
 		for _, task := range tasks {
