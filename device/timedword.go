@@ -128,16 +128,18 @@ func (t *Timed) adopt(timer protocol.Millis, a *protocol.Acknowledged) {
 // numberFrom goes on from the last note in the record. A note with a number that the record has used would be taken for a repeat.
 func (t *Timed) numberFrom(timer protocol.Millis, a *protocol.Acknowledged) {
 	m := &t.memory
-	if a.Recorded <= m.LastNote {
+	behind := a.Recorded > m.LastNote
+	// A copy's last note may have the number of another bridge's override.
+	if (behind || m.Sight.Copied) && a.OverriddenUntil > m.OverrideUntil {
+		m.OverrideUntil, m.Withdrawn = a.OverriddenUntil, max(m.Withdrawn, a.Version, a.Offered)
+	}
+	if !behind {
 		return
 	}
 	overrides := slices.DeleteFunc(slices.Concat(m.Notes, m.Sight.Untold), func(n protocol.Note) bool {
 		return n.Kind != protocol.NoteOverride || a.OverriddenUntil > cmp.Or(n.At, t.clock.now(t.untoldSince)).Minute()
 	})
 	m.Notes, m.LastNote, m.Sight.Untold = nil, a.Recorded, overrides
-	if a.OverriddenUntil > m.OverrideUntil {
-		m.OverrideUntil, m.Withdrawn = a.OverriddenUntil, max(m.Withdrawn, a.Version, a.Offered)
-	}
 	if hold := t.Hold(); hold.Any() && hold.From <= t.clock.now(timer).Minute() {
 		if m.Engaged = true; hold.Until <= t.clock.now(timer).Minute() {
 			m.RestartedAfter = t.terms.cutEnd

@@ -308,6 +308,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Four of the console's tests are outrun by the town's clock](console_tests_outrun_by_the_clock.md)
 - [An unknown scope in the address planned for the whole fleet](console_unknown_scope_is_whole_fleet.md)
 - [Open consoles held up changes](consoles_hold_up_changes.md)
+- [A bridge that ran from a copy recorded an override a second time](copy_records_an_override_twice.md)
 - [A corrected history never changed a battery's habit](corrected_history_keeps_battery_habit.md)
 - [A corrected history left the weekly pattern that the wrong one showed](corrected_history_keeps_weekly_pattern.md)
 - [A history that was cut short by a wrong rating was not mended by importing it again](corrected_rating_keeps_wrong_house.md)

@@ -112,6 +112,19 @@ func TestAnOverrideIsRecordedOnceWhateverStoresAreLost(t *testing.T) {
 	}
 }
 
+func TestACopyWhoseLastNoteHasTheNumberOfAnOverrideDoesNotRecordItAgain(t *testing.T) {
+	r, h := withOneHold(t, 8)
+	old := slices.Clone(r.bridges[0].stores)
+	r.dismiss(h)
+	r.run(minutes(5))
+	r.stop(1)
+	old[0].Memory.LastNote = h.recorded
+	r.bridges[0].stores, r.bridges[0].copied = old, true
+	if r.run(minutes(10)); h.overrides != 1 {
+		t.Errorf("%d are recorded", h.overrides)
+	}
+}
+
 func TestAnOverrideIsRecordedThoughPlansAreOpenThatAnotherBridgeMayHaveActedOn(t *testing.T) {
 	for name, before := range map[string]func(*rig, *home){
 		"a lost store": func(r *rig, _ *home) { r.bridges[0].wipe() },
