@@ -47,6 +47,20 @@ A distribution has every event, so a cancellation cannot be left unsaid.
 A stale record used to send nothing until what it had missed was over, which kept medical homes held. Sending only acknowledged holds would cancel those that were written and not yet answered.
 So the servers name the first to begin of the holds that are charged. Whichever the thermostat has, that one is running too, and ends in a minute that is charged.
 
+## More evidence
+
+A third of ecobee's dismissals went unrecorded in the seeded test. I had thought that most fell in outages, where only a history could tell. Of 111 on 90 seeds, 2 did. 32 came in a hold's last ten minutes, 4 crossed a removal, and 73 came while plans were open that the bridge had missed or never seen land.
+
+| Evidence | Why it is sound | Recorded |
+|---|---|---|
+| Before | | 66% on 90 seeds |
+| The servers tell the time in which no charged plan frees the room | Any bridge removes a hold only for a plan that has none, or beside a newer hold | 75% on 1,000 |
+| The servers tell when they last heard of the thermostat | No standby acts without being heard | 74% on 1,000 others, and the seeds that fail by a missed override fell from 14 to 1 |
+| ecobee's `runtimeReport`, for a hold that ended unwatched | It must name the hold, and then show no hold and a higher setpoint | 75% on 1,000, and 76% on 2,000 |
+
+The history adds little there, since few of the test's outages outlast a hold. But it is the only cure for one that does, which loses every override in it.
+Each kind [made overrides up](bugs/old_copy_makes_up_overrides.md) at first, on three seeds in 2,000, always from an old copy. I had taken a plan that is no longer charged for one that had done nothing.
+
 ## The seeded test
 
 It has one bridge with each real driver, six homes, and a dispatcher that follows the ledger's rules. The cloud loses a tenth of the changes or answers, takes up to five minutes, repeats, throttles and goes down. The bridge starts again from its own stores, old ones or none.

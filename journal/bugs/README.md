@@ -1110,6 +1110,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A respelt feeder lost its protection](respelt_feeder_loses_protection.md)
 - [A respelt feeder lost its rating](respelt_feeder_loses_rating.md)
 - [A restart after moved ends blamed the residents](restart_after_moved_ends_blames_residents.md)
+- [A bridge that restarted from its own store dropped overrides while plans were open](restart_excuses_overrides.md)
 - [A restart makes the dispatcher forget a dead hub](restart_forgets_dead_hub.md)
 - [A restart of an OpenADR bridge forgot the week's lowest setpoints](restart_forgets_lowest_setpoint.md)
 - [A hub that restarted in a change of units lost the resident's setting](restart_in_change_of_units_loses_setting.md)
