@@ -987,6 +987,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a restore, a raise was admitted for more than was given](raise_after_restore_counts_waiting_feeder.md)
 - [A kept figure held raises down](raise_capped_by_kept_figure.md)
 - [A raise could be admitted while the time was in doubt](raise_on_unwitnessed_time.md)
+- [A raise was planned twice because one shard changed owner](raise_planned_twice_for_one_takeover.md)
 - [A raise was promised on homes that tomorrow's event had used up](raise_promises_homes_of_later_event.md)
 - [A raise was promised for a minute before those that it had planned](raise_promises_minute_it_did_not_plan.md)
 - [A raise was promised on homes that had overridden](raise_promises_overridden_homes.md)

@@ -125,9 +125,17 @@ func (b *Backend) gather(ctx context.Context, shards []grid.Shard, request owner
 
 // gatherEach is gather with a request of its own for each shard.
 func (b *Backend) gatherEach(ctx context.Context, shards []grid.Shard, request func(grid.Shard) owner.Request) (replies []shardReply, missing int, err error) {
+	return b.collect(shards, func(id grid.Shard) (*owner.Reply, error) { return b.ask(ctx, id, request(id)) })
+}
+
+// asking is a way to get a shard's reply.
+type asking func(grid.Shard) (*owner.Reply, error)
+
+// collect is gather, by such a way.
+func (b *Backend) collect(shards []grid.Shard, ask asking) (replies []shardReply, missing int, err error) {
 	all := make([]*owner.Reply, len(shards))
 	errs := b.each(shards, func(i int, id grid.Shard) (err error) {
-		all[i], err = b.ask(ctx, id, request(id))
+		all[i], err = ask(id)
 		return err
 	})
 	for i, err := range errs {
@@ -142,11 +150,30 @@ func (b *Backend) gatherEach(ctx context.Context, shards []grid.Shard, request f
 
 // gatherAll is gather for an answer that would mislead if a shard were left out.
 func (b *Backend) gatherAll(ctx context.Context, shards []grid.Shard, request owner.Request) ([]shardReply, error) {
-	replies, missing, err := b.gather(ctx, shards, request)
+	ask := func(id grid.Shard) (*owner.Reply, error) { return b.ask(ctx, id, request) }
+	replies, missing, err := b.collect(shards, b.whileOthersWork(ctx, len(shards), ask))
 	if err == nil && missing > 0 {
 		err = errMissing(missing)
 	}
 	return replies, err
+}
+
+// whileOthersWork asks an unavailable shard again, until each of so many has answered once. A takeover can outlast
+// host.Patience, and all the planning that the others have done would be lost for want of that one reply.
+func (b *Backend) whileOthersWork(ctx context.Context, shards int, ask asking) asking {
+	const pause = 250 * time.Millisecond
+	var answered atomic.Int64
+	allAnswered := make(chan struct{})
+	return func(id grid.Shard) (*owner.Reply, error) {
+		reply, err := ask(id)
+		if answered.Add(1) == int64(shards) {
+			close(allAnswered)
+		}
+		for err != nil && schema.CodeOf(err) == schema.Unavailable && b.Host.Wait(ctx, pause, allAnswered) == sched.Timeout {
+			reply, err = ask(id)
+		}
+		return reply, err
+	}
 }
 
 func errMissing(shards int) error {
