@@ -1,11 +1,64 @@
 # The tail after the decision
 
-**Problem.** A caller waited until every shard had committed the order: 1.1 to 1.6 s at 600,000 homes, and 7 to 35 s at [six million devices](where-six-million-devices-wait.md). There one server stood still as it applied the order to all 128 shards. The limit is one commit.
+**Problem.** A caller waited until every shard had committed the order: 1.1 to 1.6 s at 600,000 homes, and 7 to 35 s at [six million devices](where-six-million-devices-wait.md). The limit is one commit.
+There one server stood still as it applied the order to all 128 shards, and its groups' commits took up to 26 s.
 
-## What was changed
+In a later run of six million devices, at 806cb21f, the call was decided after 34 s and answered after 44. One server's profile gave the order's cost:
 
-| Change | Why |
+| For 128 shards | Core-seconds |
 |---|---|
-| A call is answered at its decision, and reads wait for their shards | The decision is what is durable. Few callers read every shard at once |
-| Followers take turns to apply | Four fifths of a server's applying is for groups that nobody waits for |
-| A worker takes over at most a quarter more than its share of the shards that have no owner | One that had just restarted was given 25 of a lost site's 57 |
+| Checking each reserved plan against its permit, and issuing it | 14.5 |
+| Encoding the record's rows, and batching them | 13.0 |
+| Storing them | 7.1 |
+
+That is 4.3 s of all eight cores. Only a fifth of it is for shards that the server leads, and a worker gets the order only once its leader has applied it.
+
+## Answering at the decision
+
+| Option | Finding |
+|---|---|
+| Answer at once, and say how many shards lack the order | Not built. A read straight after would show no plans, which is [a bug that was fixed](bugs/call_answered_before_shards.md) |
+| Have each request name the events that its owner must have | It saves a reader one commit, but reads of a server's own replicas would need a second mechanism |
+| **The reader waits until the control group knows that its shard has the order** | Chosen. One function serves both kinds of read. It also asks the local replica, since the control group cannot tell an admission from a later order |
+| Hold other lanes back until the shard has the order | An exclusion would wait for one more commit in each of two groups |
+| **Other lanes take the order along** | Chosen. An order may be repeated freely, so nothing waits |
+
+**Its own gain** is the time from the decision until the last shard had answered, within one run. That was 0.9 s at 600,000 homes, and 0.8, 0.9 and 1.5 s with 300,000 on five workers. It was 10 s at six million devices. Nothing is armed sooner.
+
+**Costs.** A read straight after the answer waits as long as the caller did, for the shards that it needs. While a shard has no owner and lacks a call, such a read takes 30 s to give it up, where it took 3. The status may count a shard as outstanding just after a call.
+Servers of version 0.8 do not wait before they read, so calls are answered as before until an upgrade is finished.
+
+## Followers take turns
+
+Each group had an applier of its own, and all 128 ran at once. Now one that nobody waits for begins only while a processor is free, or while under a quarter of the processors do such work. It goes ahead at once if it is read, or may soon lead.
+
+    go test ./internal/cluster/replica -run - -bench Order -benchtime 1x -cpu 10
+
+That has five servers in one process, and gives each of 128 groups an entry of 50 ms. The machine was busy with other work.
+
+| Seconds, three times each, alternately | All at once | In turns |
+|---|---|---|
+| Until every leader has applied its entry | 5.6, 3.6, 4.3 | 1.8, 2.1, 1.7 |
+| The slowest small commit meanwhile | 2.8, 1.5, 3.1 | 1.1, 1.1, 1.0 |
+
+The limit is 0.64 s. The total work is the same, so followers end no sooner, and one that is elected in a burst has more left to apply. [Leases outlast that](failovers-beside-a-call.md).
+
+| Tried, or thought of | Finding |
+|---|---|
+| Putting followers off for a fixed time | It had been tried. The backlog then came on top of the plans' answers. Turns never leave a processor idle |
+| Turns for leaders too | Not built. A leader's applier may wait for its owner's lock, and would hold its place meanwhile |
+| A live comparison, with 300,000 homes in 128 shards | It measured nothing. Loading took two minutes, and my time limit ended every run of the older program before its call |
+
+## What stands in the way
+
+**First plans are armed no sooner for an earlier answer,** so the gap between the two has grown by what the answer gained. It cannot be 0.3 s on these links:
+
+| From the decision until 99% of first plans are armed | Seconds |
+|---|---|
+| 12,000 homes, on workers that have little to do | About 0.5 |
+| 30,000 homes in three sites | About 0.7 |
+
+At 600,000 homes the last shard had sent its plans 0.9 s after the decision. Meanwhile the machine spent 47% of its time computing and 41% in the kernel, and servers had only 9 of its 32 cores.
+Applying, following and encoding came to about 4 core-seconds. A write and a read for each of 500,000 plans, at 17 µs, come to 8.5.
+
+So I left the order's own cost alone. Its largest single waste is that each device's permit is worked out twice, which is 7% of it.
