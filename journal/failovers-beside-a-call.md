@@ -38,8 +38,8 @@ A restarted worker still forgets its strength. I did not have servers remember i
 
 ## What stands in the way
 
-- **None of this was timed together at full size by me.** With 30,000 homes in three sites, a site that was killed 0.3 s into a call had its shards owned again 1.1 s after the call, which was decided after 1.6. So fixed waits are small, and the rest is computing.
+- **These were not timed together at full size for this page.** With 30,000 homes in three sites, a site that was killed 0.3 s into a call had its shards owned again 1.1 and 1.5 s after the call, which was decided after 1.6 and 2.1. So fixed waits are small, and the rest is computing.
 - At 600,000 homes on a busy machine, a call with a server killed took 14 s at 806cb21f. Its shards had owners after 3.3. Its offers took 372 s of threads' work, against 135 with no fault, and owners held their locks for 126 s over reports and a cancel's waves.
 - Other shards' turns still share the processors evenly with a takeover. Holding them back would delay exclusions and emergency cuts.
 - A takeover costs 2 core-seconds for 47,000 devices, so ten on one worker need 2.5 s of all its cores. Shorter chains of saved models would take nearly half off that, and cost more log.
-- An owner that dies before it has first saved its models leaves the next nothing to offer on. A site that was lost 25 s after a run began left a call 0.42 kW a home, of 0.72.
+- In a new cluster's first minute, the saved models have hardly any reports, and a new owner offers almost nothing. A site that was lost 25 and 60 s into a run left a call 0.42 and 0.44 kW a home, and 0.37 at 806cb21f. Lost after 80 s it left 0.74, and with no fault the call got 0.72. I took this for the price of a quicker answer at first.

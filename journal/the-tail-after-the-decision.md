@@ -47,7 +47,7 @@ The limit is 0.64 s. The total work is the same, so followers end no sooner, and
 |---|---|
 | Putting followers off for a fixed time | It had been tried. The backlog then came on top of the plans' answers. Turns never leave a processor idle |
 | Turns for leaders too | Not built. A leader's applier may wait for its owner's lock, and would hold its place meanwhile |
-| A live comparison, with 300,000 homes in 128 shards | It measured nothing. Loading took two minutes, and my time limit ended every run of the older program before its call |
+| A live comparison, with 300,000 homes in 128 shards, by experiments/calls/many-shards.yaml | It compared nothing. Loading took two minutes, and my time limit ended every run of the older program before its call |
 
 ## What stands in the way
 
@@ -55,8 +55,8 @@ The limit is 0.64 s. The total work is the same, so followers end no sooner, and
 
 | From the decision until 99% of first plans are armed | Seconds |
 |---|---|
-| 12,000 homes, on workers that have little to do | About 0.5 |
-| 30,000 homes in three sites | About 0.7 |
+| 12,000 homes, on workers that have little to do; one run | About 0.5 |
+| 30,000 homes in three sites; one run | About 0.7 |
 
 At 600,000 homes the last shard had sent its plans 0.9 s after the decision. Meanwhile the machine spent 47% of its time computing and 41% in the kernel, and servers had only 9 of its 32 cores.
 Applying, following and encoding came to about 4 core-seconds. A write and a read for each of 500,000 plans, at 17 µs, come to 8.5.
