@@ -1,12 +1,14 @@
-// Command soak runs a long scenario in virtual time. Each day it prints the live heap
+// Command soak runs a long scenario in virtual time. Each day, and at the end, it prints the live heap
 // that the dispatcher's packages allocated, and the size of the record in a real Pebble store.
 //
 //	go run -C experiments ./soak ../scenarios/month.yaml DIR
+//	go run -C experiments ./soak -scale 0.005 soak/steered-night.yaml DIR
 package main
 
 import (
 	"context"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"log"
 	"os"
@@ -31,14 +33,15 @@ import (
 var dispatcher = []string{"control", "shard", "ledger", "owner", "planner", "forecast", "settle", "record"}
 
 func main() {
-	if len(os.Args) != 3 {
-		log.Fatal("usage: soak SCENARIO DIR")
+	scale := flag.Float64("scale", 1, "multiply the size of the grid")
+	if flag.Parse(); flag.NArg() != 2 {
+		log.Fatal("usage: soak [-scale X] SCENARIO DIR")
 	}
 	runtime.MemProfileRate = 16 << 10
-	w := world.New(must(scenario.Load(os.Args[1], scenario.Options{Scale: 1})))
+	w := world.New(must(scenario.Load(flag.Arg(0), scenario.Options{Scale: *scale})))
 	options := &pebble.Options{ErrorIfExists: true, FormatMajorVersion: pebble.FormatValueSeparation}
 	store.SetLayout(options)
-	db := must(pebble.Open(os.Args[2], options))
+	db := must(pebble.Open(flag.Arg(1), options))
 	defer db.Close()
 	fmt.Println("bytes a home:\nday\trecord\theap\t" + strings.Join(dispatcher, "\t"))
 	day := 1
@@ -53,6 +56,7 @@ func main() {
 		},
 	})
 	result = must(result, err)
+	printDay(day, db, int64(w.Homes))
 	result.Events = nil
 	report.Summary(os.Stdout, result)
 }
