@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 
+	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/protocol"
 )
 
@@ -13,6 +14,20 @@ func (o *Owner) UpsetAll() { o.upsets++ }
 // StaleFinding describes something that the owner remembers of a device and that is no longer so, or returns nil.
 func (o *Owner) StaleFinding() error {
 	for index, t := range o.state.Transformers {
+		var read planner.Transformer
+		s, position, want := o.sections[t.Section], o.transformers[index].position, planner.News{Upsets: o.upsetsOf(int32(index))}
+		s.Read(position, &read)
+		awaited := false
+		for _, home := range read.Homes {
+			for _, d := range home.Devices {
+				pending := read.Ledger.Accounts[d.Account].Pending()
+				want.Add(d.Silent, pending)
+				awaited = awaited || !d.Silent && pending > 0
+			}
+		}
+		if news := s.news(position); news != want || news.Awaited != awaited {
+			return fmt.Errorf("the news is %+v, and a planner would read %+v", news, want)
+		}
 		for i, f := range o.findings(int32(index)).unmet {
 			if slot := t.Ledger.Accounts[i].Slot; f.known && !reflect.DeepEqual(f.Unmet, o.state.Unmet(slot, o.commandTime().Minute())) {
 				return fmt.Errorf("slot %d is remembered as %+v", slot, f.Unmet)

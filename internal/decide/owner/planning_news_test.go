@@ -13,7 +13,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-var newsSeeds = flag.Uint64("news-seeds", 6, "how many drawn changes are played with and without waiting for answers")
+var newsSeeds = flag.Uint64("news-seeds", 9, "how many drawn changes are played with and without waiting for answers")
 
 // playWaves changes a cut on a tight street with slow links, and upsets its waves at random. It returns the plans that
 // had been sent by the end of each minute, and how many of the planner's turns left the street unread.
@@ -32,7 +32,7 @@ func playWaves(t *testing.T, seed uint64, eachTick func(*owner.Owner)) (sent []m
 	r.reserve(order)
 	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
 	r.run(1 + dice.IntN(70))
-	r.each(func(h *home) { h.lag = tick * protocol.Millis(dice.IntN(5)) })
+	r.each(func(h *home) { h.lag = tick * protocol.Millis(dice.IntN(2+int(seed%3))) })
 	r.beforeTick = eachTick
 	r.owner.SetAside(func(e *owner.Errand) {
 		if e.Begin(r.now); r.owner.LeavesUnread(e) {
