@@ -57,6 +57,7 @@ func (s *section) fits(order planner.Order, from *footing, proposals []planner.P
 func (o *Owner) takes(supposed *shard.Event, transformer int32, booking ledger.Booking) bool {
 	trial, now := o.state.Transformers[transformer].Ledger, o.now.Minute()
 	trial.Accounts, booking.Grants = slices.Clone(trial.Accounts), cloneGrants(booking.Grants)
+	o.moveSlots(transformer, booking.Grants)
 	for _, g := range booking.Grants {
 		account := &trial.Accounts[g.Account]
 		g.Plan.Version, g.Plan.AdoptBy = o.state.NextVersion(account), min(g.Plan.AdoptBy, account.AdoptBy(g.Plan, now))
@@ -66,6 +67,29 @@ func (o *Owner) takes(supposed *shard.Event, transformer int32, booking ledger.B
 	}
 	_, err := o.bookkeeper.Book(&trial, &booking, now, false)
 	return err == nil
+}
+
+// moveSlots puts off the restart slots that new plans have taken over from old ones, where answers have since ruled those out.
+func (o *Owner) moveSlots(transformer int32, grants []ledger.Grant) {
+	for _, g := range grants {
+		if account := &o.state.Transformers[transformer].Ledger.Accounts[g.Account]; g.Plan.End() > o.now.Minute() {
+			g.Plan.Restart = max(g.Plan.Restart, account.EarliestSlot(g.Plan, o.now.Minute()))
+		}
+	}
+}
+
+// refitted returns a copy of first plans that were made on a footing, as fits has tried them.
+func (s *section) refitted(from *footing, proposals []planner.Proposal) []planner.Proposal {
+	proposals = slices.Clone(proposals)
+	for i := range proposals {
+		p := &proposals[i]
+		p.Booking.Grants = cloneGrants(p.Booking.Grants)
+		t := s.members[p.Transformer]
+		if was, is := from.transformers[p.Transformer], s.owner.standing(t); was.basis == is.basis && was != is {
+			s.owner.moveSlots(t, p.Booking.Grants)
+		}
+	}
+	return proposals
 }
 
 // cloneGrants returns grants in the ledger's order, with plans that may be given versions.

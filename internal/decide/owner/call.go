@@ -14,6 +14,8 @@ type ownerCalls struct {
 type sectionCalls struct {
 	// offering makes first plans for a call. It needs no planner, so a cancel can be planned beside it.
 	offering *Errand
+	// offerBegunAt is when the snapshot for its latest offer was taken.
+	offerBegunAt protocol.Instant
 	// redone is the last event whose offer was made again, because the section had changed under it.
 	redone   protocol.EventID
 	quotes   []*quote        // oldest first

@@ -277,10 +277,7 @@ func (s *section) promise(errand *Errand, promise *shard.Promise, r *Request) (w
 			return
 		}
 		s.keep(q)
-		offer.Proposals = slices.Clone(offer.Proposals)
-		for i := range offer.Proposals {
-			offer.Proposals[i].Booking.Grants = cloneGrants(offer.Proposals[i].Booking.Grants)
-		}
+		offer.Proposals = s.refitted(from, offer.Proposals)
 		promise.Draw = q.draw
 		if s.pledge(promise, &offer); promise.Reserve {
 			promise.Limits, promise.Whole = s.limits(&offer), roomy(asked.Ask, offer.Firm)
@@ -306,7 +303,7 @@ func (s *section) reserve(r *Request) {
 		return undecided && (order.Shed != "" || !s.shedWaits()) && !s.barred() && s.outdated() == nil && (from == nil || s.standsOn(from))
 	}
 	s.offering.begin = func(errand *Errand) (work, then func()) {
-		if from, r = s.footing(), o.superseding(r); r.Sounding {
+		if from, r, s.offerBegunAt = s.footing(), o.superseding(r), o.now; r.Sounding {
 			return s.sound(errand, r)
 		}
 		return s.promise(errand, &shard.Promise{Order: *order, Reserve: true}, r)

@@ -56,3 +56,8 @@ func (o *Owner) GathersAnswers(now protocol.Instant, index int32) bool {
 	o.now = now
 	return o.gathersAnswers(index)
 }
+
+// SparesOffer reports whether a transformer's next wave waits for an offer.
+func (o *Owner) SparesOffer(index int32) bool {
+	return o.sections[o.state.Transformers[index].Section].sparesOffer(index)
+}

@@ -125,3 +125,47 @@ func TestGatheringAnswersEndsWithAnUpsetOrInTime(t *testing.T) {
 		t.Error("the wait has no end")
 	}
 }
+
+func TestOnlyALaterWaveWaitsForAnOfferAndNotForLong(t *testing.T) {
+	r := newRig(t, 60, 20)
+	first := r.call(1)
+	r.each(func(h *home) { h.deaf = true })
+	r.endCut(first)
+	r.holdErrands(owner.Call)
+	second := r.order(2)
+	r.send(owner.Request{Reserve: &second})
+	r.step()
+	if !r.owner.SparesOffer(0) || !r.owner.SparesOffer(2) {
+		t.Fatal("a wave could spoil the offer")
+	}
+	r.edit(r.homes[0], func(row *grid.Home) { row.Medical = true })
+	if r.owner.SparesOffer(0) {
+		t.Error("an exclusion waits for the offer")
+	}
+	r.step()
+	if r.step(); r.owner.SparesOffer(2) {
+		t.Error("a wave waits for as long as the offer takes")
+	}
+}
+
+func TestAnswersToACancelDoNotHaveTheNextOfferMadeTwice(t *testing.T) {
+	r := newRig(t, 1, 20)
+	first := r.call(1)
+	r.run(1)
+	r.each(func(h *home) { h.lag = 2 * tick })
+	r.endCut(first)
+	slow := r.holdErrands(owner.Call)
+	second := r.order(2)
+	second.End += 20
+	request := r.send(owner.Request{Reserve: &second})
+	r.step()
+	if len(slow.held) != 1 {
+		t.Fatalf("%d offers have begun", len(slow.held))
+	}
+	r.step()
+	r.step()
+	slow.finish(1)
+	if offer := r.replies[request].Offer; offer == nil || offer.Firm <= 0 || len(r.refused) > 0 {
+		t.Errorf("the first try offered %+v, and the ledger refused %v", offer, r.refused)
+	}
+}

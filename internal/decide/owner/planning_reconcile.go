@@ -40,7 +40,7 @@ type backlog struct {
 	// wavedAt is when it was last sent withdrawals, and liftedAt when a lost plan was last lifted there.
 	wavedAt, liftedAt protocol.Instant
 	waves             int
-	// reviewedAt is when a wave was last tried, and reviewedUpsets what upsetsOf gave then.
+	// reviewedAt is when a wave was last tried, or zero if none has been since an operator's change, and reviewedUpsets what upsetsOf gave then.
 	reviewedAt     protocol.Instant
 	reviewedUpsets uint64
 	// slowest is the account whose answer was last waited for.
@@ -138,7 +138,7 @@ func (o *Owner) list(index int32, ordered bool) {
 	}
 	s := o.sections[o.state.Transformers[index].Section]
 	if t.listed, t.due, t.marked, s.reconcileDue = true, true, false, true; ordered {
-		t.wavedAt, t.waves, s.urgent, s.ordered = 0, 0, true, true
+		t.wavedAt, t.reviewedAt, t.waves, s.urgent, s.ordered = 0, 0, 0, true, true
 		o.touch(index)
 	}
 }
@@ -213,7 +213,7 @@ func (s *section) withdraw(planning bool) {
 	book := &shard.Book{Section: s.index, Withdrawal: true}
 	for _, index := range s.members {
 		t := &o.transformers[index]
-		if t.due = t.due || t.deferred && !planning; !t.due || o.awaitsAnswers(index) || o.gathersAnswers(index) {
+		if t.due = t.due || t.deferred && !planning; !t.due || o.awaitsAnswers(index) || o.gathersAnswers(index) || s.sparesOffer(index) {
 			continue
 		}
 		street := o.street(index)
@@ -315,6 +315,14 @@ func (o *Owner) gathersAnswers(index int32) bool {
 	t := &o.transformers[index]
 	return len(o.mail.waiting) >= longQueue && !o.elapsed(t.reviewedAt, wavePatience) && t.reviewedUpsets == o.upsetsOf(index) &&
 		!slices.ContainsFunc(t.marks, mark.pressing) && !o.squeezed(index) && o.owedAnswer(index)
+}
+
+// sparesOffer reports whether a transformer's next wave waits for an offer that is being planned. One new plan there could have the whole
+// section planned again, which matters only in a large shard. A change's first wave does not wait, nor any for an exclusion or a derating.
+func (s *section) sparesOffer(index int32) bool {
+	o := s.owner
+	return len(o.contacts) >= longQueue && !o.elapsed(s.offerBegunAt, wavePatience) && s.called() && o.transformers[index].reviewedAt != 0 &&
+		!o.squeezed(index) && !slices.ContainsFunc(o.marksOf(index), mark.pressing)
 }
 
 // owedAnswer reports whether a reachable device on a transformer has a plan to answer. It is asked after each answer, so it begins with the one that it last found.
