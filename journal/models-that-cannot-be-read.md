@@ -14,7 +14,7 @@ A server calls a save *damaged* only if it read its rows with no error, after a 
 Defaults are saved only once every member says so. A server that is down may have the last good copy, so it must come back or be removed first.
 
 The stand-in saves totals, since those are pay. They rest on cautious models for as long as it serves, so it [makes no row final](bugs/stand_in_ends_wait_for_meters.md), and the relieving owner [mends its heaters' baselines](bugs/stand_in_underpays_cut.md). It refuses histories for that feeder, because it could not keep them.
-A home that moves to another shard meanwhile takes the stand-in's model along, and [learns again there](bugs/home_leaving_stand_in_loses_model.md).
+A home that moves to another shard meanwhile takes the stand-in's model along, and the relieving owner [sends its own after it](bugs/home_leaving_stand_in_loses_model.md).
 
 It saves a sound feeder's models only while that has exactly the transformers and devices of its last save. Noting each move was tried first, and [missed some](bugs/rename_under_stand_in_erases_models.md); nor would a second stand-in know of the first one's.
 Saving no feeder at all would be simpler, but would refuse histories that can safely be kept.

@@ -32,7 +32,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Two runs' errors, a preview that lacked a shard and a time-out were never traced](full_size_failures_not_traced.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
-- [A home that leaves a stand-in's shard loses its model](home_leaving_stand_in_loses_model.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [A house that has only cooled is taken to be colder than it is](house_that_only_cooled_seems_colder.md)
 - [A hub gives back only the setpoint that it saw](hub_gives_back_only_what_it_saw.md)
@@ -571,6 +570,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [With a holdout, a cut whose devices all rebooted offline was reported too high](holdout_misreports_offline_reboots.md)
 - [Timed holds were planned for homes that the manual said not to enrol](holds_planned_for_homes_set_too_low.md)
 - [A home could leave its permit, and be neither freed nor outstanding](home_leaves_permit_unnoticed.md)
+- [A home that left a stand-in's shard lost its model](home_leaving_stand_in_loses_model.md)
 - [A home named Total Care 12 was skipped as a summary](home_named_like_a_total_is_skipped.md)
 - [A home was read with its old opt-outs and its new version](home_read_old_value_new_version.md)
 - [Homes were in events whose cuts they never reached](homes_in_events_they_never_reach.md)

@@ -166,6 +166,8 @@ type deviceMemory struct {
 	bearing bearing   `wire:"3401,since7"`
 	// timed is nil unless it takes timed holds.
 	timed *timed `wire:"3600,since7"`
+	// learnedFrom is the first minute that it has been followed in, or that a history had. It is zero in saves of format 7.
+	learnedFrom protocol.Minute `wire:"8770,since8"`
 	// appliance is nil in a heater or a battery.
 	appliance *applianceMemory `wire:"930,since5"`
 }

@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast/thermal"
@@ -70,7 +71,11 @@ func (m *Models) LearnHistory(now protocol.Instant, histories []grid.History, ev
 		p.readDevices(m.devices, &unused)
 		p.joinEarlier(m.devices)
 		for i, slot := range t.slots {
-			if d := &m.devices[slot]; d.plant.Heats() {
+			d := &m.devices[slot]
+			if slices.ContainsFunc(h.Devices, func(row grid.DeviceHistory) bool { return row.Device == d.id }) {
+				d.learnedFrom = min(cmp.Or(d.learnedFrom, h.Start), h.Start)
+			}
+			if d.plant.Heats() {
 				crowds[t.zone].add(p.latest, d, p.latest.power[i], p.latest.indoor[i])
 			}
 		}

@@ -229,6 +229,9 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 	}
 	for _, slot := range t.slots {
 		d, plan := &s.models.devices[slot], held(slot)
+		if d.learnedFrom == 0 {
+			d.learnedFrom = now.Minute()
+		}
 		if d.watchTurns(plan); d.Mode != protocol.ModeNormal || d.silent(now) && plan != nil && plan.Caps.At(now.Minute()) != protocol.Free {
 			d.disturbed = now
 		}

@@ -1385,6 +1385,11 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 			w.Leave(4151, at)
 		}
 	}
+	if w.Has(8) {
+		if m.learnedFrom != 0 {
+			w.Int(8770, int64(m.learnedFrom))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1581,6 +1586,8 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.flatOut.ReadWire(r)
 			r.Leave(end)
+		case 8770:
+			wire.ReadInt(r, &m.learnedFrom)
 		default:
 			r.Skip()
 		}
@@ -1645,6 +1652,7 @@ func (m *deviceMemory) ClearWire() {
 	m.bearing.ClearWire()
 	wire.Zero(&m.timed)
 	m.flatOut.ClearWire()
+	wire.Zero(&m.learnedFrom)
 }
 
 // WriteWire is for package wire.

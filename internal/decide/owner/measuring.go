@@ -40,6 +40,8 @@ type ownerMeasuring struct {
 	reportsSaved bool
 	// modelsLost is why saved models could not be read, if they could not.
 	modelsLost error
+	// lateModels are offered in turn to the shards that their homes have gone to.
+	lateModels []LateModel
 
 	learnedAt, sweptAt protocol.Instant
 	minute             protocol.Minute

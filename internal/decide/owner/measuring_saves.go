@@ -115,6 +115,7 @@ func (o *Owner) restoreLearning(from Inheritance) {
 		if from.Err != nil {
 			s.savedMembers = b.models.Members()
 		}
+		o.keepLateModels(b.models)
 		o.models.RestoreSaved(b.models)
 		o.modelsLost = errors.Join(o.modelsLost, b.damaged, o.book.RestoreAmong(b.totals, b.shelved))
 		s.kept, s.awaited, s.savedAt = b.kept, b.awaited, o.models.AsOf(s.stored().Feeder)

@@ -56,7 +56,9 @@ func (o *Owner) view(q *Query) (*View, error) {
 		for _, index := range o.backlog {
 			view.Emigrants = o.state.Emigrants(view.Emigrants, o.state.Transformers[index], o.now.Minute())
 		}
-	case q.Answered != nil:
+		view.LateModels = o.offerLateModels()
+	case q.Answered != nil || q.LateModels != nil:
+		o.takeLateModels(q.LateModels)
 		view.Emigrants = o.state.Answered(q.Answered)
 	case q.Outstanding != nil:
 		view.Outstanding = new(o.outstanding(*q.Outstanding))

@@ -138,6 +138,8 @@ type Query struct {
 	// Emigrants asks for the devices whose old plans hold up a change, and Answered what is known of another shard's. Both give Emigrants.
 	Emigrants bool             `json:",omitempty"`
 	Answered  []shard.Emigrant `json:",omitempty"`
+	// LateModels are those that another shard gave with its Emigrants.
+	LateModels []LateModel `json:",omitempty"`
 }
 
 // ReductionQuery selects a reduction report.
@@ -165,6 +167,7 @@ type View struct {
 	Rests        []SectionRest          `json:",omitempty"`
 	Balance      *Balance               `json:",omitempty"`
 	Emigrants    []shard.Emigrant       `json:",omitempty"`
+	LateModels   []LateModel            `json:",omitempty"` // goes with Emigrants
 	Outstanding  *schema.Outstanding    `json:",omitempty"`
 	Quality      *views.Quality         `json:",omitempty"`
 	Overloads    *schema.Overloads      `json:",omitempty"`

@@ -3,6 +3,7 @@ package owner_test
 import (
 	"errors"
 	"math"
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
@@ -85,5 +86,43 @@ func TestACutThatAStandInMeasuredIsPaidAsByASoundOwner(t *testing.T) {
 	}
 	if sound, paid := pay((*rig).failOver), pay((*rig).standIn); math.Abs(paid/sound-1) > 0.03 {
 		t.Errorf("%.2f kWh is paid for, where a sound owner gives %.2f", paid, sound)
+	}
+}
+
+func TestAHomeThatLeavesAStandInGetsItsModelLater(t *testing.T) {
+	t.Parallel()
+	normal := func(takeOver func(*rig), sends bool) float64 {
+		c := &twoShards{rig: newRig(t, 2, 8), other: newRig(t, 0, 0), version: 100}
+		c.other.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{{ID: "t9", Feeder: "ash", WeatherZone: "z", Nameplate: 49_000, Limit: 49_000}}}})
+		leaving := slices.Clone(c.homes[:8])
+		for _, h := range leaving {
+			h.strips = pump / 2 // so that it is unlike a cautious model
+		}
+		c.runUntil(c.minute(12 * 60))
+		takeOver(c.rig)
+		c.runUntil(c.minute(2))
+		for _, h := range leaving {
+			c.emigrate(h)
+		}
+		c.runUntil(c.minute(3))
+		c.failOver()
+		c.other.failOver()
+		for range 2 {
+			if late := c.view(owner.Query{Emigrants: true}).LateModels; sends && len(late) > 0 {
+				c.other.view(owner.Query{LateModels: late})
+			}
+			c.runUntil(c.minute(1))
+		}
+		c.other.failOver()
+		c.other.call(1)
+		c.runUntil(c.minute(75))
+		return c.other.view(owner.Query{Reduction: &owner.ReductionQuery{Event: 1}}).Reduction.BaselineKW
+	}
+	sound, late, never := normal((*rig).failOver, false), normal((*rig).standIn, true), normal((*rig).standIn, false)
+	if math.Abs(late-sound) > math.Abs(never-sound)/3 {
+		t.Errorf("their baseline is %.2f kW with the late model and %.2f without, where a sound owner's move gives %.2f", late, never, sound)
+	}
+	if again := normal((*rig).failOver, true); again != sound {
+		t.Errorf("homes that took their models along have a baseline of %.2f kW, and %.2f once older ones are offered", sound, again)
 	}
 }
