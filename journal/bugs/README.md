@@ -32,6 +32,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Two runs' errors, a preview that lacked a shard and a time-out were never traced](full_size_failures_not_traced.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
+- [A home that left a stand-in's shard lost its model](home_leaving_stand_in_loses_model.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [A house that has only cooled is taken to be colder than it is](house_that_only_cooled_seems_colder.md)
 - [A hub gives back only the setpoint that it saw](hub_gives_back_only_what_it_saw.md)
@@ -76,6 +77,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
+- [Minutes that a stand-in measures stayed wrongly paid after the models returned](stand_in_underpays_cut.md)
 - [An OpenADR standby can hold homes again for an event that was cancelled](standby_holds_cancelled_homes.md)
 - [With whole-degree thermostats, a steered cut is misreported](steered_cut_of_coarse_inverters_misreported.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
@@ -570,7 +572,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [With a holdout, a cut whose devices all rebooted offline was reported too high](holdout_misreports_offline_reboots.md)
 - [Timed holds were planned for homes that the manual said not to enrol](holds_planned_for_homes_set_too_low.md)
 - [A home could leave its permit, and be neither freed nor outstanding](home_leaves_permit_unnoticed.md)
-- [A home that left a stand-in's shard lost its model](home_leaving_stand_in_loses_model.md)
 - [A home named Total Care 12 was skipped as a summary](home_named_like_a_total_is_skipped.md)
 - [A home was read with its old opt-outs and its new version](home_read_old_value_new_version.md)
 - [Homes were in events whose cuts they never reached](homes_in_events_they_never_reach.md)
@@ -1324,7 +1325,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A hub whose log stalls freezes, and no program exits on an error meanwhile](stalled_log_freezes_hub.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
 - [A stand-in made rows final that were waiting for house meters](stand_in_ends_wait_for_meters.md)
-- [Minutes that a stand-in measures stayed wrongly paid after the models returned](stand_in_underpays_cut.md)
 - [A winter in standard time was refused, with no cause](standard_time_winter_is_refused.md)
 - [A bridge that started from a copy blamed the residents](standby_copy_blames_residents.md)
 - [With no servers, an OpenADR standby left a room set to 10.6 °C](standby_keeps_hold_below_lowest_floor.md)

@@ -1,6 +1,6 @@
 # A home that left a stand-in's shard lost its model
 
-- **Status:** fixed
+- **Status:** open in part. A home that moves into a stand-in's shard still learns again
 - **Found by:** a test of the fixes to takeovers and hubs
 - **How it showed:** It was found by reading. In the owner's test rig, eight unusual homes moved to another shard while no server could read their feeder's models. A cut soon after gave them a baseline of 8.2 kW, where a sound move gave 4.4. On the real programs, with ordinary homes and exact sensors, the baselines showed no difference.
 - **Cause:** The handover carries the models that the owner has, and a [stand-in](../models-that-cannot-be-read.md) has only cautious ones. Nothing sent the true ones after it.

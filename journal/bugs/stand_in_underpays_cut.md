@@ -1,6 +1,6 @@
 # Minutes that a stand-in measures stayed wrongly paid after the models returned
 
-- **Status:** fixed
+- **Status:** open in part. Heaters are mended; batteries, appliances and homes that leave the shard are not
 - **Found by:** a test of the fixes to takeovers and hubs
 - **How it showed:** Five minutes into a cut of an hour, the owner died, and no server could read the models for 42 minutes. The final rows gave 64 kWh for a true 77. After 27 minutes of errors they gave 70 for 78, and after 9 they were right. In the owner's test rig, seven such cuts were paid from 6% less to 9% more than by a sound owner.
 - **Cause:** A [stand-in](../models-that-cannot-be-read.md) committed totals whose baselines came from cautious models, and the relieving owner kept them.

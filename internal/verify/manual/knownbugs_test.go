@@ -15,6 +15,8 @@ var unexpected = map[string]string{
 	"deep_cold_report_off_again.md":           "the one seed of its test that fails is marked for three_reports_are_further_out",
 	"full_size_failures_not_traced.md":        "it has not been made to show",
 	"half_delivered_gives_less.md":            heldToRecord,
+	"home_leaving_stand_in_loses_model.md":    "its test covers only the part that is mended",
+	"stand_in_underpays_cut.md":               "its test covers only the part that is mended",
 	"late_recoveries.md":                      heldToRecord,
 	"night_58_overloads_after_two_outages.md": "it shows in one of the drawn nights, which are judged by their rates",
 	"rotation_strands_rolled_back_server.md":  "it was seen with real processes, and no test has been written",
