@@ -23,6 +23,7 @@ func (c *Client) Preview(ctx context.Context, preview schema.PreviewRequest) (sc
 }
 
 // Call calls an event and returns its decision. A refusal is a decision, not an error.
+// The plans may have yet to be sent, but any later read of the event shows them.
 func (c *Client) Call(ctx context.Context, call schema.Call) (schema.Event, error) {
 	call.RequestID = c.requestID(call.RequestID)
 	return fetch[schema.Event](ctx, c, post(pathOf("events"), call).within(planningAttempt))

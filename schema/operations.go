@@ -96,7 +96,7 @@ type Status struct {
 
 	ZoneOffsets []ZoneOffset `json:"zone_offsets,omitempty" doc:"The zone by this server's rules, from a year ago to two years ahead. Your own rules may be older."`
 
-	AsOf         time.Time `json:"as_of,omitzero" doc:"The age of the figures below."`
+	AsOf         time.Time `json:"as_of,omitzero" doc:"When the oldest of the loads below was worked out. While shards are busy, that can be 90 seconds ago."`
 	Transformers int       `json:"transformers"`
 	Homes        int       `json:"homes"`
 	Devices      int       `json:"devices"`
