@@ -11,7 +11,7 @@ import (
 )
 
 // Answers to plans come by the thousand, and each concerns one device. Anything else is an upset, after which all about a
-// transformer is worked out again. A command upsets every transformer unless it is known to concern fewer.
+// transformer is worked out again. A command upsets every transformer unless it is known to concern fewer. See journal/waves-that-wait.md.
 
 // ownerNews is the part of an Owner that tells answers from upsets.
 type ownerNews struct {
