@@ -22,6 +22,9 @@ That is 4.3 s of all eight cores. Only a fifth of it is for shards that the serv
 | **The reader waits until the control group knows that its shard has the order** | Chosen. One function serves both kinds of read. It also asks the local replica, since the control group cannot tell an admission from a later order |
 | Hold other lanes back until the shard has the order | An exclusion would wait for one more commit in each of two groups |
 | **Other lanes take the order along** | Chosen. An order may be repeated freely, so nothing waits |
+| Take only the present order along | Wrong. A shard that first heard of a shortened event dropped its plans, and [a release was lost](bugs/release_after_shortened_call_is_lost.md) |
+| Have the shard admit first, and then apply the revision | Not built. It changes what an entry means, so it would not hold during an upgrade |
+| **Send the admission, as it was decided, ahead of all else** | Chosen. Settings and rows wait for one more commit of the shard, but only while it is owed an order |
 
 **Its own gain** is the time from the decision until the last shard had answered, within one run. That was 0.9 s at 600,000 homes, and 0.8, 0.9 and 1.5 s with 300,000 on five workers. It was 10 s at six million devices. Nothing is armed sooner.
 

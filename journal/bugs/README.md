@@ -1043,6 +1043,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A gateway that was invited again kept a lost authority](reinvited_gateway_keeps_lost_authority.md)
 - [Relays' watts were left a fifth too high](relay_watts_left_uncorrected.md)
 - [A home that was released or unenrolled just after a restart lost its credit](release_after_restart_loses_pay.md)
+- [A release that followed an answered call was lost, and a freeze left no cut](release_after_shortened_call_is_lost.md)
 - [Two sheds or releases passed under one version](release_and_shed_keep_version.md)
 - [A release in a freeze believed the distrusted meter](release_believes_distrusted_meter.md)
 - [A release counted in an event that never began](release_counts_in_cancelled_event.md)

@@ -47,7 +47,7 @@ func (k *Coordinator) sendUpdate(l *line, to grid.Shard, in control.Lane) {
 	batch, update := k.state.Update(to, in)
 	pause := RetryAfter * protocol.Millis(1+(batch.Until-from)/keysPerRetry)
 	*l = line{until: batch.Until, full: batch.Until < until, unanswered: l.unanswered + 1, freshAt: k.timer + pause, dueAt: k.timer + lostAfter}
-	k.send(to, owner.Request{Change: update}, func(reply *owner.Reply) {
+	answered := func(reply *owner.Reply) {
 		l.unanswered = max(0, l.unanswered-1)
 		// An update is never refused whole, so any error is the way's, and nothing is taken as done.
 		if reply.Err != nil {
@@ -55,6 +55,18 @@ func (k *Coordinator) sendUpdate(l *line, to grid.Shard, in control.Lane) {
 			return
 		}
 		k.propose(&control.Delivered{Batch: batch, Receipt: reply.Receipt})
+	}
+	prelude := k.state.Prelude(to, update)
+	if prelude == nil {
+		k.send(to, owner.Request{Change: update}, answered)
+		return
+	}
+	k.send(to, owner.Request{Change: prelude}, func(reply *owner.Reply) {
+		if reply.Err != nil {
+			answered(reply)
+		} else {
+			k.send(to, owner.Request{Change: update}, answered)
+		}
 	})
 }
 

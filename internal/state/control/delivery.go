@@ -41,13 +41,47 @@ func (s *State) Update(to grid.Shard, in Lane) (Batch, *shard.Update) {
 	for ; n < len(l.marks) && b.rows < batchRows; n++ {
 		b.add(l.marks[n])
 	}
-	// A call is answered before its shards have it. Whatever was asked for after that takes it along, and so never arrives first.
-	if in != Orders && n > 0 {
-		for _, id := range s.AdmissionsOwed(to, l.marks[n-1].version) {
-			b.add(mark{kind: OrderKey, event: id})
+	// However old its marks are, its values are the present ones. So it takes along every order that they may have followed.
+	for _, id := range s.AdmissionsOwed(to, s.Version()) {
+		b.add(mark{kind: OrderKey, event: id})
+	}
+	revised := slices.DeleteFunc(s.admissions(to), func(v shard.Verdict) bool { return len(s.event(v.Order.Event).revisions) == 1 })
+	b.update.Verdicts = append(revised, b.update.Verdicts...)
+	return Batch{Shard: to, Lane: in, Until: l.answered + uint64(n), Version: s.Version()}, b.update
+}
+
+// Prelude returns what a shard must have committed before it is sent an update, or nil.
+// A shard applies verdicts in turn, but only after settings and transformers, so those must wait for the admissions.
+func (s *State) Prelude(to grid.Shard, u *shard.Update) *shard.Update {
+	admissions := s.admissions(to)
+	if len(admissions) == 0 || u.Settings == nil && len(u.Transformers) == 0 {
+		return nil
+	}
+	prelude := &shard.Update{Version: u.Version, Overruled: u.Overruled, Level: u.Level}
+	for _, v := range admissions {
+		prelude.Verdicts = append(prelude.Verdicts, v)
+		if old := s.event(v.Order.Replaces); old != nil && slices.Contains(old.audience(), to) { // the same decision cancelled it
+			prelude.Verdicts = append(prelude.Verdicts, old.verdict())
 		}
 	}
-	return Batch{Shard: to, Lane: in, Until: l.answered + uint64(n), Version: s.Version()}, b.update
+	return prelude
+}
+
+// admissions returns the decisions for which a shard may still have plans reserved, as their callers were told them.
+// A shard takes those before anything that came later, so each change finds the plans that it was meant for.
+// Events whose cuts are gone are left out, unless a later one stands: their plans are better never sent, if no others will follow.
+func (s *State) admissions(to grid.Shard) (verdicts []shard.Verdict) {
+	standing := 0
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(s.AdmissionsOwed(to, s.Version())))) {
+		e := s.event(id)
+		if !slices.Contains(e.shards, to) || e.latest().suspends { // a restore has freed what was reserved
+			continue
+		}
+		if verdicts = append(verdicts, e.admission()); !e.cancelled() && e.latest().end > s.Passed().Minute() {
+			standing = len(verdicts)
+		}
+	}
+	return verdicts[:standing]
 }
 
 // builder makes one update.

@@ -99,19 +99,16 @@ func TestNoLaterChangeReachesAShardAheadOfAnAdmittedCall(t *testing.T) {
 	}
 	for what, change := range changes {
 		c := loaded(t)
-		c.lose = func(r coordinator.Request) bool {
-			return carries(r, func(u *shard.Update) bool {
-				return !u.HasRows() && slices.ContainsFunc(u.Verdicts, func(v shard.Verdict) bool { return v.Stage == shard.Admitted })
-			})
-		}
+		c.lose = func(r coordinator.Request) bool { return carries(r, admits) }
 		id, holder := c.must(control.CallCommand("ann", smallCall("first"))).Event, c.shardOf("f0-t0")
 		if c.run(); c.event(id).AdmittedKW == 0 || holder.state.Event(id).Stage != shard.Reserving {
 			t.Fatalf("the call should be admitted, and only reserved in its shard: %+v", c.event(id))
 		}
+		c.lose = nil
 		version := c.submit(change)
 		c.run()
-		if c.requireReached(what, version); holder.state.Event(id).Stage != shard.Admitted {
-			t.Errorf("the %s came first", what)
+		if c.requireReached(what, version); holder.state.Event(id).Stage != shard.Admitted || c.state.EventDelivered(id) {
+			t.Errorf("the %s should have brought the order, whose own update is still lost", what)
 		}
 	}
 }

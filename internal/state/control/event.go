@@ -135,6 +135,16 @@ func (e *event) verdict() shard.Verdict {
 	return verdict
 }
 
+// admission returns the verdict on an admitted event without its later revisions. It is void in a shard that has had any.
+func (e *event) admission() shard.Verdict {
+	verdict := e.verdict()
+	if o := &verdict.Order; o.Revision > 1 {
+		o.Revision, o.End, o.Undated, o.Denied = 1, e.revision(1).end, false, false
+		o.Raises, o.MakeUp, o.Eased, o.Shown, o.Target = 0, 0, nil, nil, nil
+	}
+	return verdict
+}
+
 // Event describes an event as it stands at the given time, without its limits.
 func (s *State) Event(id protocol.EventID, now protocol.Instant) (schema.Event, error) {
 	e, err := s.findEvent(id)
