@@ -5,16 +5,19 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/operate/fleetcsv"
 	"northmere.example/rebound/internal/verify/short"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -280,5 +283,33 @@ func TestAnEmergencyCutIsAnsweredOnlyOnceItsShardHasIt(t *testing.T) {
 	u.check(u.admin.InjectFault(u.ctx, schema.Fault{FsyncMs: new(0.0)}))
 	if event := must(u.admin.Shed(u.ctx, "f0-t0", shed))(t); event.AdmittedKW <= 0 {
 		t.Errorf("it was %s: %s", event.Decision, event.Reason)
+	}
+}
+
+func TestARepeatIsKnownWhateverTheServerWouldFillInNow(t *testing.T) {
+	u := start(t, local.Options{Servers: 1, Clock: clock.Clock{Start: protocol.InstantOf(evening), Speed: 1}})
+	u.load()
+	u.connect(u.Servers()...)
+	id := u.call(u.admin, smallCall("first")).ID
+	// It names no ask, so it gets the event's. It is refused, so the event stands.
+	amendment := schema.ChangeRequest{RequestID: "longer", Amend: &schema.Amendment{DurationMin: 90}, ShownKW: new(500.0)}
+	first := must(u.admin.Change(u.ctx, id, amendment))(t).Event
+	u.check(u.admin.StartClock(u.ctx, schema.ClockStart{Origin: time.Now().Add(-21 * time.Minute)}))
+	u.eventually("the cut begins", func() bool { return must(u.admin.EventStatus(u.ctx, id))(t).Event.Phase == schema.Cutting })
+	must(u.admin.Change(u.ctx, id, schema.ChangeRequest{Retarget: &schema.Retarget{AskKW: 2}}))(t)
+	if again := must(u.admin.Change(u.ctx, id, amendment))(t).Event; again.ID != first.ID {
+		t.Errorf("the amendment made event %d, and its repeat %d", first.ID, again.ID)
+	}
+	amendment.Amend.AskKW = 2
+	_, err := u.admin.Change(u.ctx, id, amendment)
+	u.expect(schema.Conflict, err)
+
+	// An address is given the spelling that the cluster knows, and at first it knows none.
+	remove := func() error { return u.admin.WithRequestID("leaver").RemoveOperator(u.ctx, "Ana@example.org") }
+	u.expect(schema.NotFound, remove())
+	must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "ana@example.org", Role: schema.RoleViewer}))(t)
+	u.expect(schema.NotFound, remove())
+	if !slices.ContainsFunc(must(u.admin.Operators(u.ctx))(t), func(o schema.Operator) bool { return o.Name == "ana@example.org" }) {
+		t.Error("the repeat of a removal removed an operator who came after it")
 	}
 }

@@ -32,7 +32,9 @@ func (b *Backend) ofRequest(ctx context.Context, command control.Command) contro
 	}
 	command.RequestID, command.Expected = cmp.Or(command.RequestID, arrival.RequestID), arrival.ExpectedVersion
 	if command.Chosen = arrival.OwnIDs && command.By != "" && command.RequestID != ""; command.Chosen {
-		command.Step, command.Digest = arrival.Step, arrival.Digest
+		if command.Step = arrival.Step; arrival.Digest != nil {
+			command.Digest = arrival.Digest
+		}
 	}
 	return command
 }

@@ -173,8 +173,9 @@ func (b *Backend) checkNewName(name string) error {
 
 // RemoveOperator implements api.Operations.
 func (b *Backend) RemoveOperator(ctx context.Context, by, name string) error {
+	asked := control.Command{By: by, Change: &control.RemoveOperator{Name: name}}
 	b.Host.PeekControl(func(s *control.State) { name = spelling(name, s.Actors()) })
-	err := b.change(ctx, by, &control.RemoveOperator{Name: name})
+	_, err := b.submit(ctx, *asked.FilledIn(&control.RemoveOperator{Name: name}))
 	if err == nil || schema.CodeOf(err) == schema.NotFound { // which a repeat gets
 		b.spread(ctx)
 	}

@@ -41,13 +41,14 @@ func (b *Backend) CallSeries(ctx context.Context, by string, series schema.Serie
 
 // amend calls an event's replacement, or previews it.
 func (b *Backend) amend(ctx context.Context, by string, id protocol.EventID, change schema.ChangeRequest) (result schema.ChangeResult, err error) {
+	command := control.AmendCommand(by, id, change)
 	if to := *change.Amend; to.AskKW == 0 && to.AskKWPerHome == 0 && len(to.Shape) == 0 { // it keeps the ask, which a target may just have moved
 		if to.AskKW, err = read(ctx, b, surely(func(s *control.State) float64 { return s.TargetAsk(id).KW() })); err != nil {
 			return result, err
 		}
 		change.Amend = &to
+		command = command.FilledIn(control.AmendCommand(by, id, change).Change)
 	}
-	command := control.AmendCommand(by, id, change)
 	if !change.DryRun {
 		result.Event, err = b.admit(ctx, command)
 		return result, err

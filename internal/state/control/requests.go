@@ -112,6 +112,13 @@ func (s *State) matches(r *request, c *Command) bool {
 	return r.fingerprint == fingerprint(c.Change)
 }
 
+// FilledIn returns the command with the change that a server has made of the one that was asked for. A repeat must match only the latter.
+func (c *Command) FilledIn(change Change) *Command {
+	filled := *c
+	filled.Digest, filled.Change = []byte(c.fingerprint()), change
+	return &filled
+}
+
 // fingerprint identifies what an operator asked for, whether or not they have confirmed it.
 func (c *Command) fingerprint() string {
 	if len(c.Digest) > 0 {
