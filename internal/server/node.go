@@ -161,6 +161,8 @@ func RunGateway(ctx context.Context, dir string, log *slog.Logger) error {
 	select {
 	case <-n.revoked:
 		return ErrRemoved
+	case <-n.stranded(ctx, devices.Served, n.invitedRelays):
+		return errStranded
 	case <-ctx.Done():
 		return nil
 	}

@@ -127,6 +127,7 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 	chores.Go(func() { n.finishStarting(ctx, b.Host) })
 	chores.Go(func() { b.RetirePredecessors(ctx) })
 	chores.Go(func() { b.FinishRemovals(ctx) })
+	stranded := n.stranded(ctx, b.Host.Ready, func() []string { return n.fellowServers(b.Server.Node.Status()) })
 	select {
 	case <-b.Server.Node.Done():
 		if err := b.Server.Node.Err(); !errors.Is(err, replica.ErrRemoved) {
@@ -135,6 +136,8 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 		return ErrRemoved
 	case <-n.revoked:
 		return ErrRemoved
+	case <-stranded:
+		return errStranded
 	case <-ctx.Done():
 	}
 	if b.Health().State != schema.Down {

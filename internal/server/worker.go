@@ -89,6 +89,8 @@ func (n *node) work(ctx context.Context, w *host.WorkerProcess) error {
 	select {
 	case <-n.revoked:
 		return ErrRemoved
+	case <-n.stranded(ctx, w.Served, n.invitedPeers):
+		return errStranded
 	case <-ctx.Done():
 	}
 	patient, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverPatience)

@@ -3,7 +3,6 @@ package backend
 import (
 	"context"
 	"slices"
-	"time"
 
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/identity"
@@ -99,7 +98,7 @@ func (b *Backend) RotateKey(ctx context.Context, by string, step schema.KeyStep)
 		fresh := identity.NewSecret()
 		change.Present, change.Fresh = b.Secrets.Devices, fresh[:]
 	default:
-		fresh, err := identity.NewAuthority("since " + b.Host.MachineTime().UTC().Format(time.RFC3339))
+		fresh, err := identity.NewSuccessor(b.Host.MachineTime())
 		if err != nil {
 			return err
 		}

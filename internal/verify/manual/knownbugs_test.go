@@ -19,7 +19,6 @@ var unexpected = map[string]string{
 	"stand_in_underpays_cut.md":               "its test covers only the part that is mended",
 	"late_recoveries.md":                      heldToRecord,
 	"night_58_overloads_after_two_outages.md": "it shows in one of the drawn nights, which are judged by their rates",
-	"rotation_strands_rolled_back_server.md":  "it was seen with real processes, and no test has been written",
 	"second_peak_misses_its_guards.md":        heldToRecord,
 }
 
