@@ -42,4 +42,4 @@ A restarted worker still forgets its strength. I did not have servers remember i
 - At 600,000 homes on a busy machine, a call with a server killed took 14 s at 806cb21f. Its shards had owners after 3.3. Its offers took 372 s of threads' work, against 135 with no fault, and owners held their locks for 126 s over reports and a cancel's waves.
 - Other shards' turns still share the processors evenly with a takeover. Holding them back would delay exclusions and emergency cuts.
 - A takeover costs 2 core-seconds for 47,000 devices, so ten on one worker need 2.5 s of all its cores. Shorter chains of saved models would take nearly half off that, and cost more log.
-- In a new cluster's first minute, the saved models have hardly any reports, and a new owner offers almost nothing. A site that was lost 25 and 60 s into a run left a call 0.42 and 0.44 kW a home, and 0.37 at 806cb21f. Lost after 80 s it left 0.74, and with no fault the call got 0.72. I took this for the price of a quicker answer at first.
+- In a new cluster's first minute, the saved models have hardly any reports, and [a new owner offers almost nothing](bugs/first_reports_are_lost_with_their_owner.md). A site that was lost 25 and 60 s into a run left a call 0.42 and 0.44 kW a home, and 0.37 at 806cb21f. Lost after 80 s it left 0.74, and with no fault the call got 0.72. I took this for the price of a quicker answer at first.

@@ -26,6 +26,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An event falls short beside homes that it cannot hold](event_beside_homes_it_cannot_hold_falls_short.md)
 - [The first offer just after another event depends on when it is asked for](first_offer_after_an_event_is_chance.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
+- [A failover just after devices first report leaves a call much less](first_reports_are_lost_with_their_owner.md)
 - [A flicker just before a cut lowers what it delivers](flicker_before_cut_lowers_delivery.md)
 - [A flicker before a cut lifts preheating's ceiling](flicker_lifts_preheating_ceiling.md)
 - [A flicker refuses an emergency cut](flicker_refuses_emergency_cut.md)
@@ -69,7 +70,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
-- [A disk that is rolled back across the authority's rotation never catches up](rotation_strands_rolled_back_server.md)
 - [A cut that was scaled down still aims at its ask](scaled_down_cut_aims_at_its_ask.md)
 - [Days with two peaks, and two other scenarios, fail guards](second_peak_misses_its_guards.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
@@ -1083,6 +1083,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A repeated export or weather import was recorded twice](repeat_acts_twice.md)
 - [Delivered readings that are repeated after net ones forget the exports](repeat_after_net_forgets_exports.md)
 - [A repeat did not have the first answer](repeat_gives_another_answer.md)
+- [A repeated amendment got 409 once the event's target had moved](repeated_amendment_gets_409_after_target.md)
 - [The repeat of a call said that its start had passed](repeated_call_says_start_passed.md)
 - [A lost OpenADR cancellation restarted homes together](repeated_cancellation_restarts_homes_together.md)
 - [The printed repeat of a change to a renumbered emergency cut is refused](repeated_change_of_emergency_cut_refused.md)
@@ -1178,6 +1179,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Firmware that was rolled back is counted on in a pickup](rolled_back_firmware_counts_in_pickup.md)
 - [Firmware that was rolled back is sent episodes](rolled_back_firmware_gets_episodes.md)
 - [A rotation left the old key's connections open](rotation_leaves_old_connections.md)
+- [A disk that was rolled back across the authority's rotation neither caught up nor said why](rotation_strands_rolled_back_server.md)
 - [Crashes beside other faults undo overrides behind a hub](rough_day_behind_a_hub.md)
 - [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
 - [rough-night failed its guards on some seeds](rough_night_fails_guards.md)
