@@ -14,7 +14,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A recovery can run for hours under a ceiling that is above the true peak](ceiling_above_the_true_peak.md)
 - [A call's ceiling and its lack of a holdout were shown nowhere](ceiling_and_no_holdout_not_shown.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
+- [Some drawn nights cut well over their ask](cuts_overshoot_their_ask.md)
 - [A hub that dies in a cut ends a battery's lasting limit](dead_hub_erases_owners_limit.md)
+- [In deep cold, or under a forecast that is too warm, homes end a recovery cold](deep_cold_leaves_a_debt.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [A derating in the cut can leave an event over a tenth short](derating_leaves_event_short.md)
 - [After an outage, devices start before their hub](devices_start_before_their_hub.md)
@@ -24,6 +26,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [With ecobee, an override that leaves no evidence is missed](ecobee_override_without_evidence_is_missed.md)
 - [Cars stay held for hours after an order's end](ended_order_holds_cars_all_night.md)
 - [An event falls short beside homes that it cannot hold](event_beside_homes_it_cannot_hold_falls_short.md)
+- [A fleet's first lockout is not foreseen](first_lockout_is_not_foreseen.md)
 - [The first offer just after another event depends on when it is asked for](first_offer_after_an_event_is_chance.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [A failover just after devices first report leaves a call much less](first_reports_are_lost_with_their_owner.md)
@@ -33,7 +36,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Two runs' errors, a preview that lacked a shard and a time-out were never traced](full_size_failures_not_traced.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
+- [A feeder is offered nothing if holding alone would leave too many homes cold](holding_alone_leaves_no_offer.md)
 - [A home that left a stand-in's shard lost its model](home_leaving_stand_in_loses_model.md)
+- [Homes that are held from a flicker until a cut have a guessed baseline](homes_held_from_a_flicker_get_a_guessed_echo.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [A house that has only cooled is taken to be colder than it is](house_that_only_cooled_seems_colder.md)
 - [A hub gives back only the setpoint that it saw](hub_gives_back_only_what_it_saw.md)
@@ -51,6 +56,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Behind a hub, a heat pump that locks out in a turn passes its cap](lockout_behind_hub_passes_its_turn.md)
 - [A long echo of a lost order passes for an override](long_echo_is_an_override.md)
 - [After a long outage in a recovery, the audit finds a change of weather that is not there](long_outage_misleads_the_audit.md)
+- [The quarter hour in which a long silence ends can be misreported](long_silence_misreports_a_quarter_hour.md)
+- [With every link lost for hours, the alarm for a new peak can be far too high](lost_links_inflate_the_peak_alarm.md)
+- [A cut whose plans a restore lost does not count against a home's limits](lost_plans_use_no_season_limit.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
 - [A lowered ask keeps every home](lowered_ask_keeps_every_home.md)
 - [After an upgrade from 982751f3, a feeder's provisional rows can add up to a few watt-hours too much](moved_homes_provisional_rows_add_up_high.md)
@@ -67,6 +75,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A polled battery keeps a dead hub's limit](polled_battery_keeps_dead_hubs_limit.md)
 - [A cancel held preheated homes for hours, with room to spare](preheated_homes_held_with_room_to_spare.md)
 - [Preheated homes that read in whole degrees are underreported](preheated_whole_degree_homes_underreported.md)
+- [A cut under protection is still overpaid after an outage](protected_cut_after_outage_is_overpaid.md)
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
@@ -76,6 +85,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
+- [At midday, held homes behind solar panels get too little room](solar_room_is_counted_twice.md)
+- [Some drawn nights have a quarter hour well under their promise](some_drawn_nights_fall_short.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
 - [Minutes that a stand-in measures stayed wrongly paid after the models returned](stand_in_underpays_cut.md)
 - [An OpenADR standby can hold homes again for an event that was cancelled](standby_holds_cancelled_homes.md)
@@ -89,6 +100,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In deep cold, timed holds are reported 5 to 9% low](timed_inverters_in_deep_cold_reported_low.md)
 - [A recovery from timed holds can overload three or four transformers in 100](timed_recovery_overloads_a_few_transformers.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
+- [Watts that are a few percent high put the report out by as much](watts_a_few_percent_high_are_paid.md)
 - [One wave of plans can book a new peak that only the next wave mends](waves_book_a_peak.md)
 - [Another transformer's meter, or its history, adds false headroom until it is named](wrong_meter_adds_headroom_until_named.md)
 - [Meters that are all wrong alike scale sound devices' watts](wrong_meters_scale_sound_devices.md)
