@@ -90,6 +90,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
 - [Minutes that a stand-in measures stayed wrongly paid after the models returned](stand_in_underpays_cut.md)
 - [An OpenADR standby can hold homes again for an event that was cancelled](standby_holds_cancelled_homes.md)
+- [A start that is refused for damage inside a value has already changed files](start_refused_for_a_value_changes_files.md)
 - [With whole-degree thermostats, a steered cut is misreported](steered_cut_of_coarse_inverters_misreported.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
 - [With strips in every home, a report is slightly high](strips_report_is_slightly_high.md)

@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"northmere.example/rebound/internal/verify/knownbug"
 )
 
 // large returns a value that no compression shortens.
@@ -91,6 +93,21 @@ func TestAStoreThatLacksABlobIsRefusedUntouched(t *testing.T) {
 		must(t, fs.Remove("data/"+name))
 		wholeOrRefused(t, fs, "without "+name)
 	}
+}
+
+func TestDamageInsideAValueIsStillFoundOnlyAfterFilesHaveChanged(t *testing.T) {
+	fs := diskWithBlobs(t).CrashClone(vfs.CrashCloneCfg{})
+	flipByte(t, fs, "data/"+blobsOf(t, fs)[0], leastBlob+100)
+	before := filesOf(t, fs)
+	db, err := OpenPebble(fs, "data", slog.New(slog.DiscardHandler), func(error) {})
+	if err == nil {
+		_, err = load(New(db), 0)
+		must(t, db.Close())
+	}
+	if !errors.Is(err, ErrDamaged) {
+		t.Fatalf("got %v", err)
+	}
+	knownbug.Expect(t, "start_refused_for_a_value_changes_files", !maps.Equal(before, filesOf(t, fs)), "it was refused with %v", err)
 }
 
 func TestDamageToABlobOfAnOpenStoreIsReportedByWhateverReadsIt(t *testing.T) {
