@@ -80,6 +80,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
 - [A cut that was scaled down still aims at its ask](scaled_down_cut_aims_at_its_ask.md)
+- [House meters correct no pay in a short-notice cut that follows another](second_call_ignores_house_meters.md)
 - [Days with two peaks, and two other scenarios, fail guards](second_peak_misses_its_guards.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)

@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -61,30 +62,46 @@ func TestRowsWaitForAHomesSecondMeterThoughTheFirstHasAGap(t *testing.T) {
 	}
 }
 
+// shortNotice calls a cut in the interval in which it begins, and returns the row of an unmeasured home that heats through it.
+func shortNotice(called, begins, length protocol.Minute, earlier ...Event) schema.Settlement {
+	h := newHomes()
+	for i := 4; i < 8; i++ {
+		h.samples, h.drawn = append(h.samples, h.samples[0]), append(h.drawn, 0)
+		h.samples[i].Slot, h.samples[i].Home = grid.Slot(i), fmt.Sprint("H", i)
+	}
+	h.book, h.plan.Caps = New(h, h), protocol.Schedule{}.Then(begins, 0).Then(end, protocol.Free)
+	h.samples[0].Figures = forecast.Unmeasured
+	for _, event := range earlier {
+		h.book.SetEvent(event)
+	}
+	h.runUntil(called)
+	h.book.SetEvent(Event{ID: 1, Feeder: "F", Start: begins, End: end, Admitted: 3000})
+	h.runUntil(end + beside + 60)
+	h.readFrom(start-60, end+beside, length)
+	var heating []intake.Interval
+	for m := start - 60; m < end+beside; m += length {
+		heating = append(heating, intake.Interval{From: m, Until: m + length, Load: 1500})
+	}
+	h.book.TakeHouseMeter("F", &grid.HouseReadings{Meter: "m", Home: "H0", Interval: length}, slices.Values(heating))
+	h.runUntil(end + Recovery + 2)
+	return h.settlements()[0]
+}
+
 func TestHouseMetersCorrectACutThatBeginsInTheIntervalOfItsCall(t *testing.T) {
-	const called, begins = start + 2, start + 12
 	for _, length := range []protocol.Minute{Quarter, 60} {
-		h := newHomes()
-		for i := 4; i < 8; i++ {
-			h.samples, h.drawn = append(h.samples, h.samples[0]), append(h.drawn, 0)
-			h.samples[i].Slot, h.samples[i].Home = grid.Slot(i), fmt.Sprint("H", i)
-		}
-		h.book, h.plan.Caps = New(h, h), protocol.Schedule{}.Then(begins, 0).Then(end, protocol.Free)
-		h.samples[0].Figures = forecast.Unmeasured // and it heats throughout
-		h.runUntil(called)
-		h.book.SetEvent(Event{ID: 1, Feeder: "F", Start: begins, End: end, Admitted: 3000})
-		h.runUntil(end + beside + 60)
-		h.readFrom(start-60, end+beside, length)
-		var heating []intake.Interval
-		for m := start - 60; m < end+beside; m += length {
-			heating = append(heating, intake.Interval{From: m, Until: m + length, Load: 1500})
-		}
-		h.book.TakeHouseMeter("F", &grid.HouseReadings{Meter: "m", Home: "H0", Interval: length}, slices.Values(heating))
-		h.runUntil(end + Recovery + 2)
-		if row := h.settlements()[0]; row.RestsOn != schema.RestsOnHouseMeter || row.ActualKWh < 0.6 || row.ActualKWh > 0.85 {
+		if row := shortNotice(start+2, start+12, length); row.RestsOn != schema.RestsOnHouseMeter || row.ActualKWh < 0.6 || row.ActualKWh > 0.85 {
 			t.Errorf("with readings of %d minutes, a home that drew 0.8 kWh has the row %+v", length, row)
 		}
 	}
+}
+
+func TestHouseMetersAreKnownToMissAShortNoticeCutAfterAnother(t *testing.T) {
+	const called, begins = start + 17, start + 20
+	if row := shortNotice(called, begins, 60); row.RestsOn != schema.RestsOnHouseMeter {
+		t.Errorf("with no earlier cut, the row is %+v", row)
+	}
+	row := shortNotice(called, begins, 60, Event{ID: 2, Feeder: "F", Start: start - 4, End: start - 3, Admitted: 1})
+	knownbug.Expect(t, "second_call_ignores_house_meters", row.RestsOn != schema.RestsOnHouseMeter, "after an earlier cut, the row is %+v", row)
 }
 
 func TestAStandInMakesNoRowFinalAndUsesUpNoneOfTheWait(t *testing.T) {
