@@ -49,7 +49,7 @@ func (b *Backend) gatewayAlarms() (alarms []schema.Alarm) {
 }
 
 // DiskWarning is the free space, in bytes, below which a server's disk is low. It is twice what a server stops at,
-// and room for about seven fleet-wide events. Disks of one size fill together, so the whole cluster would stop.
+// and room for about ten fleet-wide events. Disks of one size fill together, so the whole cluster would stop.
 func (b *Backend) DiskWarning() uint64 {
 	const floor, bytesPerDevice = 512 << 20, 13_000
 	devices, _ := peek(b, surely((*control.State).DeviceCount))
