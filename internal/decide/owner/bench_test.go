@@ -1,13 +1,15 @@
 package owner_test
 
 import (
+	"reflect"
 	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
-	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -28,44 +30,76 @@ func BenchmarkReport(b *testing.B) {
 }
 
 // BenchmarkApply is a follower's work to arm a shard of full size, from encoded commands to rows of the record.
+// It gives the processor time of each kind of command. Several shards take turns, so that none stays in the cache.
 func BenchmarkApply(b *testing.B) {
+	const shards = 4
 	r := newRig(b, 1000, 20)
-	snapshot, order := wire.Append(nil, r.state), r.order(1)
-	order.End, order.CeilingPct = order.Start+180, 130 // so that recovery takes many turns
-	var log [][]byte
-	r.stalled = true
-	for _, request := range []owner.Request{{Reserve: &order}, {Change: &shard.Verdict{Stage: shard.Admitted, Order: order}}} {
-		for r.send(request); len(r.log) > 0; r.settle() {
-			log = append(log, wire.Append(nil, r.log[0]))
-			r.commit()
-		}
-	}
-	var rows rowCounter
+	snapshot := wire.Append(nil, r.state)
+	log := r.logOfACall()
+	spent, rows := map[string]time.Duration{}, rowCounter{}
 	for b.Loop() {
-		b.StopTimer()
-		state := shard.New()
-		if err := wire.Decode(snapshot, state); err != nil {
-			b.Fatal(err)
+		var states [shards]*shard.State
+		for i := range states {
+			states[i] = shard.New()
+			if err := wire.Decode(snapshot, states[i]); err != nil {
+				b.Fatal(err)
+			}
 		}
-		rows = rowCounter{}
-		b.StartTimer()
-		replay(b, state, log, r.term, &rows)
+		for i, entry := range log {
+			for _, state := range states {
+				command, began := shard.Command{}, processorTime(b)
+				if err := wire.Decode(entry, &command); err != nil {
+					b.Fatal(err)
+				}
+				state.Apply(&command, r.term, uint64(i)).Record.WriteTo(&rows)
+				spent[reflect.TypeOf(command.Change).Elem().Name()] += processorTime(b) - began
+			}
+		}
 	}
-	homes := float64(len(r.homes))
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/homes, "ns/home")
-	b.ReportMetric(float64(len(slices.Concat(log...)))/homes, "log-B/home")
+	homes := float64(len(r.homes) * shards * b.N)
+	for _, kind := range []string{"Book", "Verdict", "Reports"} {
+		b.ReportMetric(float64(spent[kind])/homes, kind+"-ns/home")
+	}
+	b.ReportMetric(float64(len(slices.Concat(log...)))/float64(len(r.homes)), "log-B/home")
 	b.ReportMetric(float64(rows.bytes)/homes, "record-B/home")
 	b.ReportMetric(float64(rows.count)/homes, "rows/home")
 }
 
-func replay(b *testing.B, state *shard.State, log [][]byte, term uint64, rows record.Writer) {
-	for i, entry := range log {
-		var command shard.Command
-		if err := wire.Decode(entry, &command); err != nil {
-			b.Fatal(err)
+// logOfACall returns the encoded commands that reserve an event, admit it, and take its plans' answers.
+func (r *rig) logOfACall() (log [][]byte) {
+	order := r.order(1)
+	order.End, order.CeilingPct = order.Start+180, 130 // so that recovery takes many turns
+	commitAll := func() {
+		for r.settle(); len(r.log) > 0; r.settle() {
+			log = append(log, wire.Append(nil, r.log[0]))
+			r.commit()
 		}
-		state.Apply(&command, term, uint64(i)).Record.WriteTo(rows)
 	}
+	r.stalled = true
+	for _, h := range r.homes {
+		h.mute = true
+	}
+	for _, request := range []owner.Request{{Reserve: &order}, {Change: &shard.Verdict{Stage: shard.Admitted, Order: order}}} {
+		r.send(request)
+		commitAll()
+	}
+	// Answers come in no order, and each commit takes those that have come.
+	for some := range slices.Chunk(r.random.Perm(len(r.homes)), 500) {
+		for _, i := range some {
+			r.homes[i].mute = false
+			r.report(r.homes[i])
+		}
+		commitAll()
+	}
+	return log
+}
+
+func processorTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 type rowCounter struct{ count, bytes int }

@@ -226,3 +226,18 @@ func BenchmarkBookTwentyHomes(b *testing.B) {
 		}
 	}
 }
+
+func BenchmarkRebookOneOfTwentyHomes(b *testing.B) {
+	s := newStreet(30_000)
+	s.mustBook(b, s.all(inTwoTurns)...)
+	for i := range s.Accounts {
+		s.Accounts[i].Acknowledge(s.Accounts[i].Issued, 0, now)
+	}
+	booking, booked := s.booking(s.plan(0, cutEnd, 50)), slices.Clone(s.Accounts)
+	for b.Loop() {
+		copy(s.Accounts, booked)
+		if _, err := s.keeper.Book(&s.Ledger, booking, now, false); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
