@@ -48,6 +48,22 @@ type entry struct {
 // Open works out the sums of l from now until the given minute, under a
 // forecast. Normal is in the order of l.Accounts; nil means the committed figures.
 func (d *Draft) Open(l *Ledger, h Headroom, normal []protocol.Watts, now, until protocol.Minute) {
+	d.open(l, h, normal, now, until, func(int) *entry { return nil })
+}
+
+// openAfter is Open for the ledger that some grants make of another draft's. It works out only the charges that they may change.
+func (d *Draft) openAfter(before *Draft, l *Ledger, grants []Grant) {
+	d.open(l, before.headroom, before.normal, before.From, before.Until(), func(account int) *entry {
+		if len(grants) > 0 && grants[0].Account == account {
+			grants = grants[1:]
+			return nil
+		}
+		return &before.entries[account]
+	})
+}
+
+// open asks known for each account in turn, and works out those for which it returns nil.
+func (d *Draft) open(l *Ledger, h Headroom, normal []protocol.Watts, now, until protocol.Minute, known func(account int) *entry) {
 	d.From, d.ledger, d.headroom, d.normal, d.SpendsReserve = now, l, h, normal, false
 	d.tried, d.ceilings = zeroed(d.tried, len(l.Accounts)), l.ceilings(&h, normal, now)
 	// Steps are entered as differences and summed once, so the cost is in steps, not in devices times minutes.
@@ -56,8 +72,13 @@ func (d *Draft) Open(l *Ledger, h Headroom, normal []protocol.Watts, now, until 
 	d.entries = slices.Grow(d.entries[:0], len(l.Accounts))[:len(l.Accounts)]
 	for i := range l.Accounts {
 		a, e := &l.Accounts[i], &d.entries[i]
-		e.debt = a.Debt(d.Normal(i), now)
-		e.opened, e.added = a.appendChargeOf(e.opened[:0], a.Plans, nil, &e.debt, now, until), e.added[:0]
+		if same := known(i); same != nil {
+			e.debt, e.opened = same.debt, append(e.opened[:0], same.opened...)
+		} else {
+			e.debt = a.Debt(d.Normal(i), now)
+			e.opened = a.appendChargeOf(e.opened[:0], a.Plans, nil, &e.debt, now, until)
+		}
+		e.added = e.added[:0]
 		var last charge
 		for _, span := range e.opened {
 			step := &d.sums[span.From-now]

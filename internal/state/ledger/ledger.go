@@ -195,7 +195,7 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 	if k.trial.PassedPeak = 0; l.DayFrom != 0 {
 		k.trial.PassedPeak = l.passedPeak(now)
 	}
-	k.after.Open(&k.trial, forecast, b.Normal, now, until)
+	k.after.openAfter(&k.before, &k.trial, b.Grants)
 	committed, err := l.commit(&k.before, &k.after)
 	if err == nil {
 		committed, err = withinLimit(committed, drawing, &k.trial, forecast.Limit, now, until)
