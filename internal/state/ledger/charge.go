@@ -61,6 +61,12 @@ func (a *Account) appendChargeOf(spans []Span, held []*protocol.Plan, next *prot
 	return spans
 }
 
+// granted returns the part of the device's charge that is granted in the running minute. No debt or forecast has a say in that.
+func (a *Account) granted(now protocol.Minute) protocol.Watts {
+	var room [1]Span
+	return a.appendChargeOf(room[:0], a.Plans, nil, new(Debt), now, now+1)[0].Granted
+}
+
 func (s *Span) charge() charge {
 	return charge{s.Granted, s.Load, max(s.Load, s.CatchUp), max(s.Granted, s.CatchUp)}
 }

@@ -189,6 +189,9 @@ func (a *Account) owedUnder(p *protocol.Plan, m protocol.Minute) WattMinutes {
 }
 
 func (a *Account) owedUnderCaps(p *protocol.Plan, m protocol.Minute) WattMinutes {
+	if m <= a.OwedAt { // as it is for most of a booking, which then need not fetch the plan
+		return a.Owed
+	}
 	d, c := a.debtor(a.Normal), newCourse(p, a.Owed)
 	for from := a.OwedAt; from < m; {
 		until := min(m, c.enter(&d, from))

@@ -240,8 +240,10 @@ func (k *Bookkeeper) Standing(l *Ledger, now protocol.Minute) protocol.Schedule 
 // Begin notes what is granted in the running minute. Call it before an answer frees anything.
 func (k *Bookkeeper) Begin(l *Ledger, now protocol.Minute) {
 	if l.Begun.From != now {
-		k.before.Open(l, Headroom{}, nil, now, now+1)
-		l.Begun = protocol.Step{From: now, Watts: k.before.Granted[0]}
+		l.Begun = protocol.Step{From: now}
+		for i := range l.Accounts {
+			l.Begun.Watts += l.Accounts[i].granted(now)
+		}
 		if l.pickingUp(now) {
 			l.Begun.Watts = min(l.Begun.Watts, max(l.Headroom.Limit, l.Planned(now, now+1)[0]))
 		}
