@@ -98,6 +98,13 @@ func (s *State) mayHaveLost(e *Event, slot grid.Slot, now protocol.Minute) bool 
 	return d.UnsureUntil > now && s.InScope(&e.Order, d.Transformer)
 }
 
+// mayHaveGivenUp is false only if givenUp would find nothing for a device in any event. It costs far less than a permit.
+func (s *State) mayHaveGivenUp(d *Device, now protocol.Minute) bool {
+	return len(d.Recalls()) > 0 || slices.ContainsFunc(s.Events, func(e *Event) bool {
+		return max(e.Start, e.End) < e.FormerEnd && now < e.FormerEnd+protocol.Horizon
+	})
+}
+
 // rebook notes what a plan that has just been booked is for, if any of its device's cuts have been given up.
 func (a *applier) rebook(account *ledger.Account, plan *protocol.Plan, purpose permit.Purpose, withdrawal bool) {
 	if !a.Level.Has(wire.Format7) {
@@ -107,7 +114,12 @@ func (a *applier) rebook(account *ledger.Account, plan *protocol.Plan, purpose p
 	if a.Account(account.Slot) == nil {
 		return
 	}
-	d, p := &a.Devices[account.Slot], a.permitIn(a.spanRoom(), nil, account.Slot, a.now)
+	d := &a.Devices[account.Slot]
+	if !a.mayHaveGivenUp(d, a.now) {
+		d.Rebookings = wire.Rare[[]Rebooking]{}
+		return
+	}
+	p := a.permitIn(a.spanRoom(), nil, account.Slot, a.now)
 	var rebookings []Rebooking
 	for i := range p.GivenUp {
 		g := &p.GivenUp[i]

@@ -36,7 +36,7 @@ func (s *State) PermitIf(supposed *Event, slot grid.Slot, now protocol.Minute) p
 	return s.permitIn(nil, supposed, slot, now)
 }
 
-// spanRoom returns room for the spans of one permit at a time. A booking works out two for each of its plans, on every replica.
+// spanRoom returns room for the spans of one permit at a time. A booking works out one or two for each of its plans, on every replica.
 func (a *applier) spanRoom() []permit.Span {
 	if a.spans == nil {
 		a.spans = make([]permit.Span, 0, 16)
