@@ -81,6 +81,8 @@ func (a *Account) Raises(p *protocol.Plan, now protocol.Minute) bool {
 // charge is the sums that the bounds apply to.
 type charge struct{ granted, load, total, driven protocol.Watts }
 
+func (c charge) none() bool { return c.granted|c.load|c.total|c.driven == 0 }
+
 func (c charge) plus(d charge) charge {
 	return charge{c.granted + d.granted, c.load + d.load, c.total + d.total, c.driven + d.driven}
 }
@@ -105,7 +107,7 @@ func appendChanges(changes []change, before, after []Span) []change {
 	for len(before) > 0 {
 		was, is := &before[0], &after[0]
 		until := min(was.Until, is.Until)
-		if added := is.charge().above(was.charge()); added.granted|added.load|added.total|added.driven != 0 {
+		if added := is.charge().above(was.charge()); !added.none() {
 			changes = append(changes, change{})
 			c := &changes[len(changes)-1]
 			c.from, c.until, c.charge = max(was.From, is.From), until, added

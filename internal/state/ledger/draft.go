@@ -80,23 +80,37 @@ func (d *Draft) open(l *Ledger, h Headroom, normal []protocol.Watts, now, until 
 		}
 		e.added = e.added[:0]
 		var last charge
-		for _, span := range e.opened {
-			step := &d.sums[span.From-now]
-			*step, last = step.plus(span.charge().minus(last)), span.charge()
+		for j := range e.opened {
+			span := &e.opened[j] // a copy would stall the processor
+			step, next := &d.sums[span.From-now], span.charge()
+			*step, last = step.plus(next.minus(last)), next
 		}
 	}
 	d.Room, d.Granted, d.Spare, d.differs = zeroed(d.Room, n), zeroed(d.Granted, n), zeroed(d.Spare, n), zeroed(d.differs, n)
 	var sum charge
-	rooms, grants, spares, sums := d.Room[:n], d.Granted[:n], d.Spare[:n], d.sums[:n]
+	sums := d.sums[:n]
 	for i := 0; i < n; {
 		m := now + protocol.Minute(i)
 		sum, d.differs[i] = sum.plus(d.sums[i]), true
-		room, spare, granted := h.Available(m)-sum.load, d.ceiling(m)-sum.total, sum.granted
+		room, spare := h.Available(m)-sum.load, d.ceiling(m)-sum.total
 		// The same figures hold until the next step, or the next block.
 		blockEnd := min(n, i+int(Block-((m-h.From)%Block+Block)%Block))
-		for first := i; i < blockEnd && (i == first || sums[i] == charge{}); i++ {
-			rooms[i], grants[i], spares[i], sums[i] = room, granted, spare, sum
+		end := i + 1
+		for end < blockEnd && sums[end].none() {
+			end++
 		}
+		fill(d.Room[i:end], d.Granted[i:end], d.Spare[i:end], sums[i:end], room, spare, sum)
+		i = end
+	}
+}
+
+// fill is a function of its own so that its loop has the processor's registers to itself.
+//
+//go:noinline
+func fill(rooms, grants, spares []protocol.Watts, sums []charge, room, spare protocol.Watts, sum charge) {
+	rooms, grants, spares = rooms[:len(sums)], grants[:len(sums)], spares[:len(sums)]
+	for i := range sums {
+		rooms[i], grants[i], spares[i], sums[i] = room, sum.granted, spare, sum
 	}
 }
 
