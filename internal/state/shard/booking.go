@@ -118,6 +118,7 @@ func (b *Book) check(a *applier) error {
 
 func (b *Book) enter(a *applier, part *Part) error {
 	t, booking := a.Transformers[part.Transformer], &part.Booking
+	a.prefetchLedger(&t.Ledger)
 	if err := cmp.Or(b.allows(a, t, part), b.checkRolls(a, part)); err != nil {
 		return err
 	}

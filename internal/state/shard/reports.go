@@ -40,6 +40,9 @@ func (r *Reports) apply(a *applier) error {
 	a.expect(len(r.Statements))
 	var cut []int32
 	for i := range r.Statements {
+		if i%prefetchBatch == 0 {
+			a.prefetchStatements(r.Statements[i:min(i+prefetchBatch, len(r.Statements))])
+		}
 		s := &r.Statements[i]
 		account := a.Account(s.Slot)
 		if account == nil || a.Devices[s.Slot].Serial != s.Serial {

@@ -105,6 +105,7 @@ func (a *applier) endReservation(e *Event, settle func(*ledger.Account)) {
 	for _, t := range a.Transformers {
 		if t.ReservedFor == e.Event {
 			t.ReservedFor = 0
+			a.prefetchLedger(&t.Ledger)
 			for i := range t.Ledger.Accounts {
 				settle(&t.Ledger.Accounts[i])
 			}
