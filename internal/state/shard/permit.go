@@ -201,6 +201,6 @@ func (a *applier) restricts(account *ledger.Account, plan *protocol.Plan) bool {
 	if account.Departed && a.Account(account.Slot) == nil {
 		return true
 	}
-	p := a.Permit(account.Slot, a.now)
+	p := a.permitIn(a.spanRoom(), nil, account.Slot, a.now)
 	return p.Restricts(account, plan, a.now)
 }
