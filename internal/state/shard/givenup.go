@@ -36,9 +36,9 @@ func (d *Device) rebooking(event protocol.EventID) Rebooking {
 // givenUp returns the minutes that an event has taken from a device's cut, and whether there are any that still matter.
 func (s *State) givenUp(e *Event, slot grid.Slot, booked bool, now protocol.Minute) (g permit.GivenUp, some bool) {
 	d := &s.Devices[slot]
-	g = permit.GivenUp{Span: commitment.Span{From: max(e.Start, e.End), Until: e.FormerEnd}, Event: e.Event, Cancelled: !e.cuts()}
+	g = permit.GivenUp{Span: e.givenUpMinutes(), Event: e.Event, Cancelled: !e.cuts()}
 	r, recalled := s.recalled(&g, slot, now)
-	if g.Empty() || g.Until+protocol.Horizon <= now {
+	if !stillCounts(g.Span, now) {
 		return g, false
 	}
 	if !recalled {
@@ -100,9 +100,16 @@ func (s *State) mayHaveLost(e *Event, slot grid.Slot, now protocol.Minute) bool 
 
 // mayHaveGivenUp is false only if givenUp would find nothing for a device in any event. It costs far less than a permit.
 func (s *State) mayHaveGivenUp(d *Device, now protocol.Minute) bool {
-	return len(d.Recalls()) > 0 || slices.ContainsFunc(s.Events, func(e *Event) bool {
-		return max(e.Start, e.End) < e.FormerEnd && now < e.FormerEnd+protocol.Horizon
-	})
+	return len(d.Recalls()) > 0 || slices.ContainsFunc(s.Events, func(e *Event) bool { return stillCounts(e.givenUpMinutes(), now) })
+}
+
+func (e *Event) givenUpMinutes() commitment.Span {
+	return commitment.Span{From: max(e.Start, e.End), Until: e.FormerEnd}
+}
+
+// stillCounts reports whether minutes that were given up may yet bear on a plan.
+func stillCounts(givenUp commitment.Span, now protocol.Minute) bool {
+	return !givenUp.Empty() && now < givenUp.Until+protocol.Horizon
 }
 
 // rebook notes what a plan that has just been booked is for, if any of its device's cuts have been given up.
@@ -114,12 +121,11 @@ func (a *applier) rebook(account *ledger.Account, plan *protocol.Plan, purpose p
 	if a.Account(account.Slot) == nil {
 		return
 	}
+	var p permit.Permit
 	d := &a.Devices[account.Slot]
-	if !a.mayHaveGivenUp(d, a.now) {
-		d.Rebookings = wire.Rare[[]Rebooking]{}
-		return
+	if a.mayHaveGivenUp(d, a.now) {
+		p = a.permitIn(a.spanRoom(), nil, account.Slot, a.now)
 	}
-	p := a.permitIn(a.spanRoom(), nil, account.Slot, a.now)
 	var rebookings []Rebooking
 	for i := range p.GivenUp {
 		g := &p.GivenUp[i]

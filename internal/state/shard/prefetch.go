@@ -35,7 +35,7 @@ func (s *State) prefetchStatements(statements []Statement) (sum protocol.Minute)
 // prefetchLedger fetches what checking or issuing a transformer's plans will read.
 //
 //go:noinline
-func (s *State) prefetchLedger(l *ledger.Ledger) (sum protocol.Minute) {
+func (s *State) prefetchLedger(l *ledger.Ledger) (sum protocol.Minute) { //nolint:unparam // the sum keeps the reads
 	for i := range l.Accounts {
 		sum += l.Accounts[i].Prefetch()
 	}
