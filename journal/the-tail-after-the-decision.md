@@ -52,6 +52,35 @@ The limit is 0.64 s. The total work is the same, so followers end no sooner, and
 | Turns for leaders too | Not built. A leader's applier may wait for its owner's lock, and would hold its place meanwhile |
 | A live comparison, with 300,000 homes in 128 shards, by experiments/calls/many-shards.yaml | It compared nothing. Loading took two minutes, and my time limit ended every run of the older program before its call |
 
+## Cheaper applying
+
+Over seven minutes around that call, the server spent 477 core-seconds on applying bookings, 192 on answers and 40 on orders, besides their rows. The costliest lines only followed a pointer, so much of that was waiting for memory.
+
+    go test ./internal/decide/owner -run - -bench 'Apply$' -benchtime 2x -cpu 2
+
+That arms four shards of 20,000 homes in turn. It counts decoding, applying and encoding rows, but not storing them. The machine was overloaded, so the ranges are wide.
+
+| Processor time for each home, in µs; nine runs each, alternately | Before: median (range) | After |
+|---|---|---|
+| Reserving | 4.4 (3.3 to 5.9) | 3.9 (3.3 to 4.7) |
+| The order | 1.8 (1.1 to 2.2) | 1.2 (0.9 to 1.5) |
+| Answers | 4.6 (3.5 to 5.6) | 3.2 (1.6 to 3.9) |
+
+No state, row or outcome changed. To see each gain through the noise, I switched it on for only some shards of one process, and took the median of 25 paired ratios. The two rows marked * are medians of 25 alternate runs of the ledger's benchmarks.
+
+| Change | Its own gain |
+|---|---|
+| A booking works out charges again only for the devices that it has plans for * | 24% of booking one home of twenty, and 8% or less of booking all |
+| Tighter loops over a draft's spans and minutes * | 13% of either |
+| No debt is followed over no minutes, nor for what a begun minute has granted | 18% of first answers, 45% of later ones, and 4 to 7% of bookings |
+| A plan's second permit is worked out only if some cut was given up | 10% of the order |
+| Several devices' pointers are read beforehand, so that the waits overlap | 18% of first answers, 13% of the order, and 3% of later bookings. Later answers took 15% **longer** |
+| Issuing a reserved plan allocates no permit | Not timed alone. Allocating for both permits was 3.3 of the server's 35 core-seconds |
+
+Reading ahead before each row is encoded, and before a ledger's minute begins, gained 4% at most, so I took that out. None of this has been timed at six million devices.
+
+What is left of the order is mostly its rows. Besides the 7.1 core-seconds of storing them, 2.9 went on copying the store's batch each time that it doubled.
+
 ## What stands in the way
 
 **First plans are armed no sooner for an earlier answer,** so the gap between the two has grown by what the answer gained. It cannot be 0.3 s on these links:
@@ -63,5 +92,3 @@ The limit is 0.64 s. The total work is the same, so followers end no sooner, and
 
 At 600,000 homes the last shard had sent its plans 0.9 s after the decision. Meanwhile the machine spent 47% of its time computing and 41% in the kernel, and servers had only 9 of its 32 cores.
 Applying, following and encoding came to about 4 core-seconds. A write and a read for each of 500,000 plans, at 17 µs, come to 8.5.
-
-So I left the order's own cost alone. Its largest single waste is that each device's permit is worked out twice, which is 7% of it.
