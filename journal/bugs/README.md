@@ -80,7 +80,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
 - [A cut that was scaled down still aims at its ask](scaled_down_cut_aims_at_its_ask.md)
-- [House meters correct no pay in a short-notice cut that follows another](second_call_ignores_house_meters.md)
 - [Days with two peaks, and two other scenarios, fail guards](second_peak_misses_its_guards.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
@@ -1224,6 +1223,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A schedule is only half resumed](schedule_half_resumed.md)
 - [After a power cut, a transformer's new schedules were refused again and again](schedules_refused_together.md)
 - [A season's list gave viewers the holdout](season_list_names_the_holdout.md)
+- [House meters corrected no pay in a short-notice cut that followed another](second_call_ignores_house_meters.md)
 - [A second cancel took silent homes off the first one's count](second_cancel_hides_first.md)
 - [The second of two cancels in a freeze was ignored](second_cancel_ignored.md)
 - [The pickup after a second power cut was forecast far too high](second_cut_pickup_counted_twice.md)

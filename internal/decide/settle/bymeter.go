@@ -31,7 +31,7 @@ func (h *meteredHome) first(m protocol.Minute) protocol.Minute {
 }
 
 // reading returns the watt-hours of a home's meter, and of its devices, in the step that begins in minute m.
-// A cut may begin in the step in which it was called. Until the call no plan held its devices, so they are taken to have drawn their baselines.
+// A cut may begin in the step in which it was called. Until the call no plan of its own held the devices, so they are taken to have drawn their baselines.
 func (w *weighing) reading(h *meteredHome, m protocol.Minute) (meter, devices float32, known bool) {
 	a := w.account
 	beginsCut := m == h.first(a.Start)
@@ -45,8 +45,12 @@ func (w *weighing) reading(h *meteredHome, m protocol.Minute) (meter, devices fl
 			if t == nil {
 				t = e.findTrace(a.ID)
 			}
+			called := e.from.Minute()
+			if t != nil {
+				called = max(called, min(t.began, a.Start))
+			}
 			wh, has := t.at(quarter)
-			r, early := w.row(e, a.ID), min(max(e.from.Minute()-quarter, 0), Quarter)
+			r, early := w.row(e, a.ID), min(max(called-quarter, 0), Quarter)
 			if !has && early < Quarter || early > 0 && !beginsCut || quarter+Quarter > max(e.at.Minute(), r.through) {
 				return 0, 0, false
 			}

@@ -284,7 +284,7 @@ func (w *weighing) replace(e *entry, r row) {
 // traceOf returns a copy of a device's trace.
 func (w *weighing) traceOf(e *entry) *trace {
 	t := cmp.Or(w.traces[e], e.findTrace(w.account.ID), &trace{event: w.account.ID})
-	return &trace{event: t.event, from: t.from, drew: slices.Clone(t.drew)}
+	return &trace{event: t.event, from: t.from, began: t.began, drew: slices.Clone(t.drew)}
 }
 
 // shift adds some watt-minutes to what a device drew, evenly over the cut. Other events keep their share of its reduction.

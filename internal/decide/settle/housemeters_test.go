@@ -2,13 +2,13 @@ package settle
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
-	"northmere.example/rebound/internal/verify/knownbug"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -62,8 +62,8 @@ func TestRowsWaitForAHomesSecondMeterThoughTheFirstHasAGap(t *testing.T) {
 	}
 }
 
-// shortNotice calls a cut in the interval in which it begins, and returns the row of an unmeasured home that heats through it.
-func shortNotice(called, begins, length protocol.Minute, earlier ...Event) schema.Settlement {
+// shortNotice calls a cut in the interval in which it begins. The first home is unmeasured, and heats through it.
+func shortNotice(called, begins, length protocol.Minute, stores bool, earlier ...Event) *homes {
 	h := newHomes()
 	for i := 4; i < 8; i++ {
 		h.samples, h.drawn = append(h.samples, h.samples[0]), append(h.drawn, 0)
@@ -75,7 +75,7 @@ func shortNotice(called, begins, length protocol.Minute, earlier ...Event) schem
 		h.book.SetEvent(event)
 	}
 	h.runUntil(called)
-	h.book.SetEvent(Event{ID: 1, Feeder: "F", Start: begins, End: end, Admitted: 3000})
+	h.book.SetEvent(Event{ID: 1, Feeder: "F", Start: begins, End: end, Admitted: 3000, Stores: stores})
 	h.runUntil(end + beside + 60)
 	h.readFrom(start-60, end+beside, length)
 	var heating []intake.Interval
@@ -84,24 +84,46 @@ func shortNotice(called, begins, length protocol.Minute, earlier ...Event) schem
 	}
 	h.book.TakeHouseMeter("F", &grid.HouseReadings{Meter: "m", Home: "H0", Interval: length}, slices.Values(heating))
 	h.runUntil(end + Recovery + 2)
-	return h.settlements()[0]
+	return h
 }
 
 func TestHouseMetersCorrectACutThatBeginsInTheIntervalOfItsCall(t *testing.T) {
 	for _, length := range []protocol.Minute{Quarter, 60} {
-		if row := shortNotice(start+2, start+12, length); row.RestsOn != schema.RestsOnHouseMeter || row.ActualKWh < 0.6 || row.ActualKWh > 0.85 {
+		if row := shortNotice(start+2, start+12, length, false).settlements()[0]; row.RestsOn != schema.RestsOnHouseMeter || row.ActualKWh < 0.6 || row.ActualKWh > 0.85 {
 			t.Errorf("with readings of %d minutes, a home that drew 0.8 kWh has the row %+v", length, row)
 		}
 	}
 }
 
-func TestHouseMetersAreKnownToMissAShortNoticeCutAfterAnother(t *testing.T) {
-	const called, begins = start + 17, start + 20
-	if row := shortNotice(called, begins, 60); row.RestsOn != schema.RestsOnHouseMeter {
-		t.Errorf("with no earlier cut, the row is %+v", row)
+func TestAShortNoticeCutAfterAnotherIsSettledAsIfItWereTheFirst(t *testing.T) {
+	const called, begins = start + 22, start + 25
+	earlier := Event{ID: 2, Feeder: "F", Start: start - 4, End: start - 3, Admitted: 1, Stores: true}
+	for _, length := range []protocol.Minute{Quarter, 60} {
+		first, second := shortNotice(called, begins, length, true), shortNotice(called, begins, length, true, earlier)
+		want, row := first.settlements()[0], second.settlements()[0]
+		if !row.Final || row.RestsOn != schema.RestsOnHouseMeter || math.Abs(row.ActualKWh-want.ActualKWh) > 0.02 {
+			t.Errorf("with readings of %d minutes, the row is %+v, and with no earlier cut %+v", length, row, want)
+		}
+		archive, err := Open(second.book.Archive(1, "F"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, home := range archive.Intervals(1, nil) {
+			if home.From != quarterOf(called) || home.Devices[0] != Unread || home.Devices[1] == Unread {
+				t.Errorf("with readings of %d minutes, only the quarter hour of the call should be blank in %+v", length, home)
+			}
+		}
 	}
-	row := shortNotice(called, begins, 60, Event{ID: 2, Feeder: "F", Start: start - 4, End: start - 3, Admitted: 1})
-	knownbug.Expect(t, "second_call_ignores_house_meters", row.RestsOn != schema.RestsOnHouseMeter, "after an earlier cut, the row is %+v", row)
+}
+
+// A server of format 7 may take over, and must come to the same rows and evidence.
+func TestBelowLevel8NothingRestsOnTheMinuteOfASecondCall(t *testing.T) {
+	h := shortNotice(start+22, start+25, 60, false, Event{ID: 2, Feeder: "F", Start: start - 4, End: start - 3, Admitted: 1})
+	for _, e := range h.book.sheet("F").entries {
+		if began := e.findTrace(1).began; began != 0 {
+			t.Errorf("the trace of %s began in minute %d", e.home, began)
+		}
+	}
 }
 
 func TestAStandInMakesNoRowFinalAndUsesUpNoneOfTheWait(t *testing.T) {

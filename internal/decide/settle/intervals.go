@@ -25,6 +25,9 @@ type trace struct {
 	event protocol.EventID `wire:"1"`
 	from  protocol.Minute  `wire:"2"`
 	drew  []int16          `wire:"3"`
+	// began is its first minute, if that is later than its stay's, as when an earlier event opened the stay.
+	// Below level 8 it is left at zero, since an older server may conclude the same figures.
+	began protocol.Minute `wire:"4,since8"`
 	// carry is what rounding has left over.
 	carry float32 `wire:"-"`
 }
@@ -54,6 +57,9 @@ func (e *entry) record(event *Event, m protocol.Minute, wattMinutes float32) {
 	if t == nil {
 		e.traces = append(e.traces, trace{event: event.ID, from: quarterOf(m)})
 		t = &e.traces[len(e.traces)-1]
+		if event.Stores && m > max(e.from.Minute(), e.bookedUntil(event.ID)) {
+			t.began = m
+		}
 	}
 	if m < t.from {
 		return
@@ -150,10 +156,14 @@ func (b *Book) Intervals(id protocol.EventID, held forecast.Held) []HomeInterval
 			home := HomeIntervals{Home: e.home, Transformer: e.transformer, Feeder: feederOf(e.transformer), Draw: draws[e.home], From: t.from, Devices: make([]int32, len(t.drew))}
 			home.Moved, home.Final = e.since != 0 || e.left != 0, a.final && !a.uncommitted
 			home.stayMark, home.Apart = stayMark{e.since, a.cameAfter(e), r == nil}, new(schema.Apart)
+			known := t.began.Start()
+			if e.since == 0 { // or else an earlier stay has the time before
+				known = max(known, e.from)
+			}
 			for i, wh := range t.drew {
 				m := t.from + Quarter*protocol.Minute(i)
 				home.Devices[i] = int32(wh)
-				if e.since == 0 && m.Start() < e.from.Add(-forecast.SilentAfter) || !a.final && e.left == 0 && m+Quarter > e.at.Minute() {
+				if m.Start() < known.Add(-forecast.SilentAfter) || !a.final && e.left == 0 && m+Quarter > e.at.Minute() {
 					home.Devices[i] = Unread
 				}
 			}

@@ -2280,6 +2280,11 @@ func (m *trace) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if w.Has(8) {
+		if m.began != 0 {
+			w.Int(4, int64(m.began))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2295,6 +2300,8 @@ func (m *trace) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadInt(r, &rows[i])
 			}
+		case 4:
+			wire.ReadInt(r, &m.began)
 		default:
 			r.Skip()
 		}
@@ -2306,6 +2313,7 @@ func (m *trace) ClearWire() {
 	wire.Zero(&m.event)
 	wire.Zero(&m.from)
 	wire.Zero(&m.drew)
+	wire.Zero(&m.began)
 }
 
 // WriteWire is for package wire.
