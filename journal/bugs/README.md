@@ -1022,6 +1022,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A read-only card leaves a home set back](read_only_card_leaves_home_held.md)
 - [OpenADR readings in two messages were refused](readings_in_two_reports_are_garbled.md)
 - [OpenADR readings with no duration were refused](readings_with_no_duration_are_garbled.md)
+- [Reads of every event waited 30 s while one shard lacked any call](reads_time_out_while_a_shard_lacks_a_call.md)
 - [`real-homes` recovers a few minutes late](real_homes_recover_late.md)
 - [A reboot forgets a car's deadline](reboot_forgets_cars_deadline.md)
 - [An event's rebound differed between its page and its file](rebound_differs_from_rows.md)

@@ -22,6 +22,7 @@ import (
 	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/operate/livefeed"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -103,8 +104,13 @@ func (b *Backend) each(shards []grid.Shard, work func(i int, id grid.Shard) erro
 
 // syncShards is host.Sync for several shards, once each has every call that has been answered.
 func (b *Backend) syncShards(ctx context.Context, shards []grid.Shard) error {
+	return b.syncEvent(ctx, anyEvent, shards)
+}
+
+// syncEvent is syncShards for a reader of one event, whom no other call holds up.
+func (b *Backend) syncEvent(ctx context.Context, event protocol.EventID, shards []grid.Shard) error {
 	return errors.Join(b.each(shards, func(_ int, id grid.Shard) error {
-		if err := b.awaitCalls(ctx, id); err != nil {
+		if err := b.awaitCalls(ctx, id, event, callPatience); err != nil {
 			return err
 		}
 		return b.Host.Sync(ctx, replica.GroupID(id))
@@ -126,6 +132,13 @@ func (b *Backend) gather(ctx context.Context, shards []grid.Shard, request owner
 // gatherEach is gather with a request of its own for each shard.
 func (b *Backend) gatherEach(ctx context.Context, shards []grid.Shard, request func(grid.Shard) owner.Request) (replies []shardReply, missing int, err error) {
 	return b.collect(shards, func(id grid.Shard) (*owner.Reply, error) { return b.ask(ctx, id, request(id)) })
+}
+
+// gatherOfEvent is gather for a query about one event, which no other call holds up.
+func (b *Backend) gatherOfEvent(ctx context.Context, event protocol.EventID, shards []grid.Shard, query owner.Query) (replies []shardReply, missing int, err error) {
+	return b.collect(shards, func(id grid.Shard) (*owner.Reply, error) {
+		return b.askOfEvent(ctx, id, event, owner.Request{Query: &query})
+	})
 }
 
 // asking is a way to get a shard's reply.

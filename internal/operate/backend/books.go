@@ -72,7 +72,7 @@ func (b *Backend) allSettled(id protocol.EventID) bool {
 func (b *Backend) closeEvent(ctx context.Context, id protocol.EventID) error {
 	_, shards, err := b.event(ctx, id)
 	if err == nil {
-		err = b.syncShards(ctx, shards)
+		err = b.syncEvent(ctx, id, shards)
 	}
 	if err != nil || !b.allSettled(id) { // the first look may have been at a replica that had yet to hear of it
 		return err

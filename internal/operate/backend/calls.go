@@ -21,17 +21,23 @@ const (
 	// orderGlance is how long orders are waited for by a reader that can do without them.
 	orderGlance = time.Second
 	// callPatience is how long a shard may lack a call before it counts as unavailable.
-	callPatience = 30 * time.Second
+	// It is as long as an owner is waited for, so that a client, which waits 10 s, still hears what the other shards have.
+	callPatience = host.Patience
+	// previewPatience takes its place for the preview of a call, which clients wait longer for, and which would offer too little.
+	previewPatience = 30 * time.Second
+	// anyEvent is what a read is about if every call may bear on it, and noEvent if none can.
+	anyEvent, noEvent = protocol.EventID(0), ^protocol.EventID(0)
 )
 
 // glanceAtOrders gives some shards a moment to take the orders of admitted events that they are owed now. It returns those events, unless they have.
-func (b *Backend) glanceAtOrders(ctx context.Context, shards ...grid.Shard) (owed []protocol.EventID) {
+func (b *Backend) glanceAtOrders(ctx context.Context, about protocol.EventID, shards ...grid.Shard) (owed []protocol.EventID) {
 	var version shard.Version
 	taken := func(s *control.State) bool {
 		owed = nil
 		for _, id := range shards {
 			owed = append(owed, s.AdmissionsOwed(id, version)...)
 		}
+		owed = slices.DeleteFunc(owed, func(id protocol.EventID) bool { return about != anyEvent && id != about })
 		return len(owed) == 0
 	}
 	b.Host.PeekControl(func(s *control.State) { version = s.Version(); taken(s) })
@@ -41,11 +47,11 @@ func (b *Backend) glanceAtOrders(ctx context.Context, shards ...grid.Shard) (owe
 	return owed
 }
 
-// awaitCalls waits until a shard has committed the admission of every event that this server knows to be admitted there.
+// awaitCalls waits until a shard has committed the admission of an event, or of any, that this server knows to be admitted there.
 // The control group hears of that one commit later, and cannot tell it from a later order, so this server's replica is asked too.
-func (b *Backend) awaitCalls(ctx context.Context, id grid.Shard) error {
+func (b *Backend) awaitCalls(ctx context.Context, id grid.Shard, about protocol.EventID, patience time.Duration) error {
 	for began := b.Host.Elapsed(); ; {
-		lacked := b.glanceAtOrders(ctx, id)
+		lacked := b.glanceAtOrders(ctx, about, id)
 		if len(lacked) > 0 {
 			b.Host.PeekShard(id, func(s *shard.State) {
 				lacked = slices.DeleteFunc(lacked, func(id protocol.EventID) bool {
@@ -57,7 +63,7 @@ func (b *Backend) awaitCalls(ctx context.Context, id grid.Shard) error {
 		switch {
 		case len(lacked) == 0:
 			return nil
-		case ctx.Err() != nil || b.Host.Elapsed()-began > callPatience || !b.Host.HasMajority() && b.Host.Sync(ctx, host.ControlGroup) != nil:
+		case ctx.Err() != nil || b.Host.Elapsed()-began >= patience || !b.Host.HasMajority() && b.Host.Sync(ctx, host.ControlGroup) != nil:
 			return schema.Errorf(schema.Unavailable, "event %d is admitted, but has yet to reach shard %d; try again shortly", lacked[0], id)
 		}
 	}
@@ -65,8 +71,16 @@ func (b *Backend) awaitCalls(ctx context.Context, id grid.Shard) error {
 
 // ask has a shard's owner answer, once it has every call that has been answered.
 func (b *Backend) ask(ctx context.Context, id grid.Shard, request owner.Request) (*owner.Reply, error) {
+	return b.askOfEvent(ctx, id, anyEvent, request)
+}
+
+func (b *Backend) askOfEvent(ctx context.Context, id grid.Shard, event protocol.EventID, request owner.Request) (*owner.Reply, error) {
+	patience := callPatience
+	if request.Preview != nil && request.Preview.Event == 0 {
+		patience = previewPatience
+	}
 	if !watchesDelivery(request.Query) {
-		if err := b.awaitCalls(ctx, id); err != nil {
+		if err := b.awaitCalls(ctx, id, event, patience); err != nil {
 			return nil, err
 		}
 	}

@@ -75,7 +75,7 @@ func (b *Backend) EventStatus(ctx context.Context, id protocol.EventID) (schema.
 	if err != nil {
 		return schema.EventStatus{}, err
 	}
-	replies, missing, err := b.gather(ctx, shards, owner.Request{Query: &owner.Query{EventStatus: id}})
+	replies, missing, err := b.gatherOfEvent(ctx, id, shards, owner.Query{EventStatus: id})
 	if err != nil {
 		return schema.EventStatus{}, err
 	}

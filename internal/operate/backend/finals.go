@@ -44,7 +44,7 @@ type finalKey struct {
 
 // of returns what sum makes of a shard's archive of an event. Nobody may write to it.
 func (f *finals[T]) of(ctx context.Context, b *Backend, key finalKey, sum func(*settle.Book) T) (value T, err error) {
-	if err := b.syncShards(ctx, []grid.Shard{key.shard}); err != nil {
+	if err := b.syncEvent(ctx, key.event, []grid.Shard{key.shard}); err != nil {
 		return value, err
 	}
 	b.Host.PeekShard(key.shard, func(s *shard.State) {
@@ -95,7 +95,7 @@ func (b *Backend) gatherFigures(ctx context.Context, id protocol.EventID, shards
 			open = append(open, holder)
 		}
 	}
-	asked, missing, err := b.gather(ctx, open, owner.Request{Query: &query})
+	asked, missing, err := b.gatherOfEvent(ctx, id, open, query)
 	if err != nil && (len(replies) == 0 || schema.CodeOf(err) != schema.Unavailable) {
 		return nil, missing, err
 	}

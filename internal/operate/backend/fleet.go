@@ -104,7 +104,7 @@ func (b *Backend) passwordNumbers(ctx context.Context, devices []string) ([]uint
 		return positions, nil
 	})
 	shards := slices.Sorted(maps.Keys(positions))
-	if err = errors.Join(err, b.syncShards(ctx, shards)); err != nil {
+	if err = errors.Join(err, b.syncEvent(ctx, noEvent, shards)); err != nil {
 		return nil, err
 	}
 	numbers := make([]uint64, len(devices))
@@ -170,7 +170,7 @@ func (b *Backend) passwordNumber(ctx context.Context, device string) (number uin
 		return 0, err
 	}
 	err = b.atHolder(ctx, home.ID, func(holder grid.Shard) error {
-		if err := b.syncShards(ctx, []grid.Shard{holder}); err != nil {
+		if err := b.syncEvent(ctx, noEvent, []grid.Shard{holder}); err != nil {
 			return err
 		}
 		var enrolled bool

@@ -45,7 +45,7 @@ func (b *Backend) GiveBackHoldouts(ctx context.Context) (err error) {
 		}
 		event, shards, failure := b.event(ctx, id)
 		if failure == nil {
-			failure = b.syncShards(ctx, shards)
+			failure = b.syncEvent(ctx, id, shards)
 		}
 		if err = errors.Join(err, failure); failure != nil || event.Decision == schema.Pending {
 			continue

@@ -47,7 +47,7 @@ func (b *Backend) Status(ctx context.Context) (status schema.Status, _ error) {
 
 // StatusOf sums the devices and loads of some shards.
 func (b *Backend) StatusOf(ctx context.Context, shards []grid.Shard) (sum schema.Status, err error) {
-	b.glanceAtOrders(ctx, shards...)
+	b.glanceAtOrders(ctx, anyEvent, shards...)
 	replies, err := b.statuses(ctx, func(ctx context.Context, query owner.Query) ([]shardReply, error) {
 		return b.gatherAll(ctx, shards, owner.Request{Query: &query})
 	})

@@ -33,7 +33,7 @@ func (b *Backend) Outstanding(ctx context.Context, query schema.OutstandingQuery
 	if err != nil {
 		return sum, err
 	}
-	b.glanceAtOrders(ctx, shards...)
+	b.glanceAtOrders(ctx, anyEvent, shards...)
 	// A shard that takes a change after this is counted twice, and never missed.
 	behind := b.behind(shards)
 	ctx, cancel := b.Host.WithTimeout(ctx, glancePatience)

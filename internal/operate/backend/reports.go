@@ -112,7 +112,7 @@ func narrow(s *control.State, shards []grid.Shard, query schema.ReductionQuery, 
 
 // archive reads an event's final figures from this server's copy of a shard's record.
 func (b *Backend) archive(ctx context.Context, id grid.Shard, event protocol.EventID) (*settle.Book, error) {
-	if err := b.syncShards(ctx, []grid.Shard{id}); err != nil {
+	if err := b.syncEvent(ctx, event, []grid.Shard{id}); err != nil {
 		return nil, err
 	}
 	return owner.OpenArchive(b.selection(id, schema.RecordQuery{Event: event}), b.Host.Record(id))
@@ -137,7 +137,7 @@ func (b *Backend) Record(ctx context.Context, query schema.RecordQuery, yield fu
 		shards, err = b.everHolding(ctx, shards, query.Home)
 	}
 	if err == nil {
-		err = b.syncShards(ctx, shards)
+		err = b.syncEvent(ctx, query.Event, shards)
 	}
 	if err != nil {
 		return err
@@ -161,7 +161,7 @@ func (b *Backend) RecordInOrder(ctx context.Context, query schema.RecordQuery, y
 	}
 	shards, err := read(ctx, b, func(s *control.State) ([]grid.Shard, error) { return recordHolders(s, query) })
 	if err == nil {
-		err = b.syncShards(ctx, shards)
+		err = b.syncEvent(ctx, query.Event, shards)
 	}
 	if err != nil {
 		return err

@@ -97,7 +97,7 @@ func near(a, b float64) bool { return math.Abs(a-b) <= 0.01*max(a, b) }
 
 // draftRuling fills in a ruling's rows and kWh. It pays just those, so it waits until they can change no more.
 func (b *Backend) draftRuling(ctx context.Context, rule *control.Rule, shards []grid.Shard, kWh float64) error {
-	if err := b.syncShards(ctx, shards); err != nil {
+	if err := b.syncEvent(ctx, rule.Event, shards); err != nil {
 		return err
 	}
 	concluded := b.concluded(rule.Event, shards) // before the rows are read

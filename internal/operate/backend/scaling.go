@@ -39,7 +39,7 @@ func (b *Backend) scalingOf(ctx context.Context, id protocol.EventID, shards []g
 	if b.Host.PeekControl(func(c *control.State) { s.compares = c.MayHaveHoldout(id) }); !s.compares {
 		return s, nil
 	}
-	if err := b.syncShards(ctx, shards); err != nil {
+	if err := b.syncEvent(ctx, id, shards); err != nil {
 		return s, err
 	}
 	s.provisional = !b.concluded(id, shards) // before the figures are read
