@@ -34,9 +34,8 @@ type host struct {
 	zone *time.Location
 	now  func() protocol.Instant
 	log  *slog.Logger
-	// copied says that the account's folder is new or a copy, and ranUntil is when a bridge last ran from it, or zero.
-	copied   bool
-	ranUntil protocol.Instant
+	// copied says that the account's folder is new or a copy.
+	copied bool
 }
 
 // DriverNames lists the keys of makers.
@@ -97,7 +96,7 @@ func (byOpenADR) checkSecret(secret []byte) error {
 
 func (byOpenADR) open(f Folder, s *Settings, h host) (driver.Driver, account.Limits, error) {
 	limits := account.Limits{PerMinute: s.RequestsPerMin, AtOnce: 1, Batch: vtn.Batch, SurveyEvery: vtn.SurveyEvery}
-	config := vtn.Config{Listen: s.Listen, Client: [sha256.Size]byte(s.digest()), Resources: s.ids(), StatePath: f.path("events.json"), Copied: h.copied, CopiedAt: h.ranUntil, Now: h.now, Log: h.log}
+	config := vtn.Config{Listen: s.Listen, Client: [sha256.Size]byte(s.digest()), Resources: s.ids(), StatePath: f.path("events.json"), Copied: h.copied, Now: h.now, Log: h.log}
 	secret, err := os.ReadFile(f.secretPath())
 	if err == nil {
 		config.Certificate, err = tls.X509KeyPair(secret, secret)

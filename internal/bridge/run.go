@@ -101,14 +101,11 @@ func (b *Bridge) openAccount(folder Folder) (_ *running, err error) {
 		config.Members[i] = account.Member{Device: t.Device, Varies: t.Varies, Store: memoryOf{r.store, t.Device}, Memory: memory, Copied: r.store.copied || !found}
 	}
 	r.epoch, r.aheadKnown = config.Epoch, r.store.get(aheadKey, &r.ahead)
-	here := host{zone: b.config.Zone, now: r.now, log: r.log, copied: r.store.copied && !upgraded}
-	if r.store.get(runsKey, &config.Runs); len(config.Runs) > 0 {
-		here.ranUntil = config.Runs[0].Until
-	}
-	if r.driver, config.Limits, err = makers[settings.Driver].open(folder, &settings, here); err != nil {
+	if r.driver, config.Limits, err = makers[settings.Driver].open(folder, &settings, host{b.config.Zone, r.now, r.log, r.store.copied && !upgraded}); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), r.store.close())
 	}
 	r.store.get(paceKey, &config.Pace)
+	r.store.get(runsKey, &config.Runs)
 	r.account, r.replies = account.New(config), make(chan replied, config.AtOnce)
 	r.count()
 	return r, nil

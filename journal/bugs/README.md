@@ -90,6 +90,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
 - [Minutes that a stand-in measures stayed wrongly paid after the models returned](stand_in_underpays_cut.md)
 - [An OpenADR standby can hold homes again for an event that was cancelled](standby_holds_cancelled_homes.md)
+- [With no servers, an OpenADR standby left a room set to 10.6 °C](standby_keeps_hold_below_lowest_floor.md)
 - [A start that is refused for damage inside a value has already changed files](start_refused_for_a_value_changes_files.md)
 - [With whole-degree thermostats, a steered cut is misreported](steered_cut_of_coarse_inverters_misreported.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
@@ -529,6 +530,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A freeze leaves a gap between two emergency cuts](freeze_leaves_gap_between_emergency_cuts.md)
 - [In a freeze, homes that lost turns got none back, and fell to their floors](freeze_takes_turns_for_good.md)
 - [A renewal undid a step in rotating the authority](fresh_certificates_undo_rotation_step.md)
+- [An OpenADR standby held a medical home again, after its removal was acknowledged](fresh_copy_holds_medical_home_again.md)
 - [A frost setting of 40 °F was read as 40 °C](frost_setting_40f_is_cut.md)
 - [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
 - [Inverters that frost were underpaid](frosting_inverters_underpaid.md)
@@ -1345,7 +1347,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A stand-in made rows final that were waiting for house meters](stand_in_ends_wait_for_meters.md)
 - [A winter in standard time was refused, with no cause](standard_time_winter_is_refused.md)
 - [A bridge that started from a copy blamed the residents](standby_copy_blames_residents.md)
-- [With no servers, an OpenADR standby left a room set to 10.6 °C](standby_keeps_hold_below_lowest_floor.md)
 - [Clocks that were all ahead for seven days made retention erase recent events](standing_gap_erases_record.md)
 - [An offer that stood named events which had been replaced](standing_offer_names_old_events.md)
 - [A statement could be issued for a period that was not over](statement_issued_by_unproven_time.md)

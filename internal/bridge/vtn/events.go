@@ -23,6 +23,8 @@ type state struct {
 	Registration string `json:"registration,omitempty"`
 	// Stale says that the client may have been told more.
 	Stale bool `json:"stale,omitempty"`
+	// Partial says that the last distribution was made while it was stale, so the client may lack holds that are booked.
+	Partial bool `json:"partial,omitempty"`
 	// Wanted has the reports to ask for, until the client has said that it will send them.
 	Wanted []wantedReport `json:"wanted,omitempty"`
 	// Asked has, by resource, a bit for each quantity that the client has been asked for.

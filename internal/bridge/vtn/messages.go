@@ -193,12 +193,12 @@ func (s *Server) register(m *message, answer *reply) bool {
 
 func (s *Server) converse(m *message, answer *reply, now protocol.Instant) {
 	distribute := func() {
-		answer.name, answer.stores, answer.Events, s.distributedAt = "oadrDistributeEvent", true, s.state.distribute(now), now
+		answer.name, answer.stores, answer.Events = "oadrDistributeEvent", true, s.distribute(now)
 	}
 	switch m.XMLName.Local {
 	case "oadrPoll":
 		switch news, urgent := s.state.news(now, s.distributedAt); {
-		case news && s.mayDistribute(now), s.cannotWait(urgent, now):
+		case (news || s.state.Partial) && s.mayDistribute(now), s.cannotWait(urgent, now):
 			distribute()
 		case len(s.state.Wanted) > 0:
 			answer.name, answer.Reports = "oadrCreateReport", s.state.Wanted

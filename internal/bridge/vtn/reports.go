@@ -91,8 +91,6 @@ type readings struct {
 	// setpoint is the latest, of the interval that ended at setpointAt. It needs no other quantity.
 	setpoint   protocol.CentiC
 	setpointAt protocol.Instant
-	// highest is the highest setpoint since the start.
-	highest protocol.CentiC
 	// partial has the intervals that lack a quantity, which may come in another message.
 	partial []*span
 }
@@ -102,11 +100,13 @@ func (r *readings) chilled(now protocol.Instant) bool {
 	return len(r.last) > 0 && now.Sub(r.last[len(r.last)-1].At) < offlineAfter && r.last[len(r.last)-1].Indoor < protocol.LowestHold
 }
 
-// seemsHeld reports whether its resident has turned far down, and its room has then sunk under that setpoint by more than a thermostat's swing.
-func (r *readings) seemsHeld() bool {
-	const farDown, swing protocol.CentiC = 200, 80
+// seemsHeld reports whether its setpoint is low, and its room has sunk under that by more than a thermostat's swing.
+// One that was set as low before yesterday has been given no hold since.
+func (r *readings) seemsHeld(week lowest) bool {
+	const low, swing protocol.CentiC = protocol.LowestHold + 190, 80
+	clear(week.Setpoints[:2])
 	last := r.last[len(r.last)-1]
-	return last.Setpoint <= r.highest-farDown && last.Indoor < last.Setpoint-swing && last.Setpoint < protocol.LowestHold+farDown
+	return last.Setpoint < low && last.Indoor < last.Setpoint-swing && cmp.Or(week.ofWeek(), low) >= low
 }
 
 // span is one interval of one resource.
@@ -176,7 +176,6 @@ func (r *readings) takePartial(wanted uint8, now protocol.Instant, newSetpoint f
 		}
 		if x.has&(1<<setpoint) != 0 && x.until > r.setpointAt && x.until <= now.Add(2*protocol.OneMinute) {
 			r.setpoint, r.setpointAt = centi(x.values[setpoint]), x.until
-			r.highest = max(r.highest, r.setpoint)
 			newSetpoint(x)
 		}
 		// Strips that were offered are waited for only until the next interval has the rest.

@@ -1,6 +1,7 @@
 package vtn
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,8 +20,6 @@ const (
 	lastWordWait = protocol.OneMinute
 	// urgentWait is how long a removal for a resident's sake waits for an inquiry.
 	urgentWait = 2 * lastWordWait
-	// A copy that is no older than freshCopy can lack few holds.
-	freshCopy = 10 * protocol.OneMinute
 )
 
 // inquiry is the asking since the state was last put in doubt, at doubtedAt.
@@ -62,21 +61,37 @@ func (s *Server) mayDistribute(now protocol.Instant) bool {
 }
 
 // cannotWait reports whether the events must go out for a resident's sake, though the inquiry is not over. Urgent is as news gives it.
-// Whatever a stale state lacks is cancelled by that, and those rooms restart together. So unless it is a fresh copy, it waits until a room is near the lowest floor.
+// That ends every hold which a stale state cannot vouch for, and those rooms restart together. So it waits until a room is near the lowest floor.
 func (s *Server) cannotWait(urgent bool, now protocol.Instant) bool {
 	switch {
 	case now.Sub(s.doubtedAt) < urgentWait:
 		return false
-	case !s.state.Stale, urgent && s.copiedAt != 0 && s.startedAt.Sub(s.copiedAt) <= freshCopy:
+	case !s.state.Stale:
 		return urgent
 	}
 	for i, id := range s.config.Resources {
 		_, removing := s.state.newsOf(id, now, s.distributedAt)
-		if r := &s.resources[i]; r.chilled(now) && (removing || r.seemsHeld() && now.Sub(s.distributedAt) >= offerTime) {
+		if r := &s.resources[i]; r.chilled(now) && (removing || r.seemsHeld(s.state.Lowest[id]) && now.Sub(s.distributedAt) >= offerTime) {
 			return true
 		}
 	}
 	return false
+}
+
+// distribute returns the events to send. A stale state first gives up every hold that has not been rebuilt: however young a copy is,
+// the hold may have been taken back since, and the client would take it as new.
+func (s *Server) distribute(now protocol.Instant) []distributed {
+	s.distributedAt, s.state.Partial = now, s.state.Stale
+	for i, id := range s.config.Resources {
+		if r := &s.resources[i]; s.state.Stale && r.stale {
+			for _, e := range s.state.live(id, now) {
+				if !cmp.Or(s.state.change(e, now), e.Told).Cancelled {
+					e.Gone, e.next, r.revision = true, nil, r.revision+1
+				}
+			}
+		}
+	}
+	return s.state.distribute(now)
 }
 
 // Vouch implements driver.Forgetful.
@@ -88,7 +103,7 @@ func (s *Server) Vouch(thermostat int, acknowledged protocol.Acknowledged) {
 		return
 	}
 	if s.state.behind(resource, acknowledged, now) {
-		if r.stale, s.copiedAt = true, 0; !s.state.Stale {
+		if r.stale = true; !s.state.Stale {
 			s.doubt(now)
 			s.markStale()
 		}

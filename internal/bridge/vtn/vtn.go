@@ -53,8 +53,6 @@ type Config struct {
 	StatePath string
 	// Copied says that the file may be a copy, which another server has gone on from.
 	Copied bool
-	// CopiedAt is when its server was last known to be running, or zero.
-	CopiedAt protocol.Instant
 	// Now gives zero until the time is known.
 	Now func() protocol.Instant
 	Log *slog.Logger
@@ -83,8 +81,6 @@ type Server struct {
 	// savedAt is when that was last tried, and lowered says that a lowest setpoint has changed since.
 	savedAt protocol.Instant
 	lowered bool
-	// startedAt is when the time was first known. CopiedAt is that of a state which is stale only by being a copy, and otherwise zero.
-	startedAt, copiedAt protocol.Instant
 	inquiry
 }
 
@@ -111,10 +107,8 @@ func New(config Config) (*Server, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if wasStale := s.state.Stale; wasStale || config.Copied {
-		if s.markStale(); !wasStale {
-			s.copiedAt = config.CopiedAt
-		}
+	if s.state.Stale || config.Copied {
+		s.markStale()
 	}
 	if config.Copied { // its host will not say so again
 		s.save()
@@ -181,7 +175,7 @@ func (s *Server) Close() {
 // now returns the time, or zero. The client's silence counts from when that was first known.
 func (s *Server) now() protocol.Instant {
 	now := s.config.Now()
-	s.startedAt, s.heardAt, s.doubtedAt = cmp.Or(s.startedAt, now), cmp.Or(s.heardAt, now), cmp.Or(s.doubtedAt, now)
+	s.heardAt, s.doubtedAt = cmp.Or(s.heardAt, now), cmp.Or(s.doubtedAt, now)
 	return now
 }
 

@@ -242,7 +242,12 @@ func faultOf(err error) protocol.Fault {
 // expectEvents takes the status and length of each event that the client should get if it asks for them all.
 func (m *maker) expectEvents(when string, want ...string) heard {
 	m.Helper()
-	h := m.send("oadrRequestEvent", "", "oadrDistributeEvent")
+	return m.expectFor("oadrRequestEvent", when, want...)
+}
+
+func (m *maker) expectFor(kind, when string, want ...string) heard {
+	m.Helper()
+	h := m.send(kind, "", "oadrDistributeEvent")
 	var got []string
 	for _, e := range h.Events {
 		got = append(got, e.Status+" "+e.Duration)
@@ -450,34 +455,88 @@ func TestAnUrgentRemovalFromACopyCancelsNoOtherHold(t *testing.T) {
 	m.expectEvents("once every booking is known", "cancelled PT90M", "far PT30M")
 }
 
+// standBy goes on from a copy, with no servers, until a removal has waited for them long enough.
+func (m *maker) standBy() {
+	m.config.Copied = true
+	m.reopen()
+	m.wait(5)
+}
+
 func TestWithNoServersACopyKeepsTheLowestFloor(t *testing.T) {
 	const waits, sends = "oadrResponse", "oadrDistributeEvent"
 	for name, c := range map[string]struct {
-		age          protocol.Millis
-		knows        bool
-		indoor, want string
+		knows, alwaysLow bool
+		indoor, want     string
 	}{
-		"a fresh copy":                         {protocol.OneMinute, true, "20", sends},
-		"an old copy":                          {protocol.Hour, true, "14", waits},
-		"an old copy, near the floor":          {protocol.Hour, true, "13.4", sends},
-		"an unknown hold":                      {protocol.OneMinute, false, "12", waits},
-		"an unknown hold, under its own swing": {protocol.OneMinute, false, "11.6", sends},
+		"a known hold":                         {true, false, "14", waits},
+		"a known hold, near the floor":         {true, false, "13.4", sends},
+		"an unknown hold":                      {false, false, "12", waits},
+		"an unknown hold, under its own swing": {false, false, "11.6", sends},
+		"a room that is always set low":        {false, true, "11.6", waits},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMaker(t)
 			if c.knows {
 				m.hold(1, 100)
 			}
-			m.config.Copied, m.config.CopiedAt = true, m.config.Now().Add(-c.age)
-			m.reopen()
-			m.read("21")
-			m.wait(5)
+			if c.alwaysLow {
+				m.pass(protocol.Hour)
+				m.readAt("12.5", "12.5")
+				m.pass(48 * protocol.Hour)
+				m.read("21")
+			}
+			m.standBy() // it never reads the usual setpoint
 			if m.readAt(c.indoor, "12.5"); c.knows {
 				m.remove(0)
 			}
 			m.send("oadrPoll", "", c.want)
 		})
 	}
+}
+
+func TestACopyThatFreesAColdRoomSendsOnlyHoldsThatTheServersHaveToldOf(t *testing.T) {
+	other := protocol.Hold{From: begins + 20, Until: begins + 50, Offset: 150}
+	booked := protocol.Acknowledged{Version: 1, Hold: other}
+	for name, c := range map[string]struct {
+		early       bool
+		word        protocol.Acknowledged
+		first, last []string
+	}{
+		"it was taken back":     {false, protocol.Acknowledged{Version: 2}, []string{"cancelled PT90M"}, nil},
+		"it proves to stand":    {false, booked, []string{"cancelled PT90M"}, []string{"far PT30M"}},
+		"its shard has told so": {true, booked, []string{"cancelled PT90M", "far PT30M"}, []string{"far PT30M"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMaker(t)
+			must(0, m.Write(m.Context(), 1, device.Entry{Version: 1, Hold: other}))
+			m.write(1, 100)
+			for _, e := range m.send("oadrPoll", "", "oadrDistributeEvent").Events {
+				m.optIn(e.ID, e.Number)
+			}
+			if m.standBy(); c.early {
+				m.Vouch(1, c.word)
+			}
+			m.readAt("13.4", "12.5")
+			m.remove(0)
+			m.expectFor("oadrPoll", "with no word of the cold room", c.first...)
+			m.Vouch(0, protocol.Acknowledged{Version: 2})
+			m.Vouch(1, c.word)
+			m.expectFor("oadrPoll", "once every booking is known", c.last...)
+		})
+	}
+}
+
+func TestWithNoServersACopyStillKeepsALowHoldInAWarmRoom(t *testing.T) {
+	m := newMaker(t)
+	m.hold(1, 100)
+	m.standBy()
+	m.readAt("20", "12.5")
+	m.remove(0)
+	m.wait(25)
+	m.readAt("20", "12.5")
+	m.remove(0)
+	sent := m.send("oadrPoll", "", "oadrResponse")
+	knownbug.Expect(t, "standby_keeps_hold_below_lowest_floor", len(sent.Events) == 0, "the poll is answered with %s", sent.XMLName.Local)
 }
 
 func TestAStandbySendsATakeBackThatCanStillLandInPlaceOfTheHold(t *testing.T) {
