@@ -933,6 +933,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An override left the home's other timed thermostat held](override_leaves_second_thermostat_held.md)
 - [An override at the thermostat left the home's tank and car held](override_leaves_tank_and_car_held.md)
 - [An override is lost as a hub's settings change](override_lost_as_settings_change.md)
+- [A resident's override raised `not_in_force` for a neighbour](override_raises_not_in_force.md)
 - [An override is recorded twice after a crash with no clock](override_recorded_twice_with_no_clock.md)
 - [An override spilled into the next event](override_spills_into_next_event.md)
 - [On a tight street, an override left the home's other timed thermostat held for hours](overrides_leave_second_thermostats_held.md)

@@ -175,6 +175,9 @@ func TestAnOverrideFreesTheHomesOtherTimedThermostatWhateverRoomThereIs(t *testi
 	if r.withHolds(r.homes[8:]...) != 2 {
 		t.Error("another home's hold was removed")
 	}
+	if street := r.state.Transformers[0]; street.StrayedUntil <= r.minute(0) || street.UnbookedUntil != 0 {
+		t.Errorf("overrides are no operator's change, but the street is unbooked until %d and strayed until %d, at %d", street.UnbookedUntil, street.StrayedUntil, r.minute(0))
+	}
 	r.checkReplicas()
 }
 

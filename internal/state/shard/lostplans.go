@@ -56,9 +56,12 @@ func (f *Fence) apply(a *applier) error {
 		if beside || a.HeldThoughExempt(slot, a.now) {
 			adoptBy = max(adoptBy, a.now+RemovalWindow)
 		}
-		if t := a.Transformers[a.Devices[slot].Transformer]; beside || a.NeedsHeat(slot, a.now) {
-			adoptBy = max(adoptBy, a.heldUntil(slot))
-			t.UnbookedUntil = max(t.UnbookedUntil, adoptBy)
+		if t, needsHeat := a.Transformers[a.Devices[slot].Transformer], a.NeedsHeat(slot, a.now); beside || needsHeat {
+			if adoptBy = max(adoptBy, a.heldUntil(slot)); needsHeat {
+				t.UnbookedUntil = max(t.UnbookedUntil, adoptBy)
+			} else {
+				t.StrayedUntil = max(t.StrayedUntil, adoptBy)
+			}
 			a.changed(a.Devices[slot].Transformer)
 		}
 		var events []protocol.EventID
