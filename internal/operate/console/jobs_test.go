@@ -58,6 +58,25 @@ func TestAnOrdersLimitIsChangedAndItsNightIsLookedBackOn(t *testing.T) {
 		b.await(".problem", "not in force for any of that time")
 	})
 
+	b.step("a late result is shown though the rest of its screen is later still", func(_ *testing.T, b browser) {
+		// Tonight's list is asked for once the screen has stopped waiting for the result, which then comes at once.
+		b.script(`window.plain = fetch;
+			const givenUp = Promise.withResolvers(), drawn = Promise.withResolvers();
+			window.fetch = async (url, options) => {
+				if (url.endsWith('/overloads')) {
+					givenUp.resolve();
+					addEventListener('drawn', drawn.resolve, { once: true });
+					await drawn.promise;
+				}
+				const answer = await plain(url, options);
+				if (url.includes('/result?')) await givenUp.promise;
+				return answer;
+			}`)
+		defer b.script("window.fetch = plain")
+		b.visitAfresh("/protection")
+		b.await(".last-result", "2 need a larger unit")
+	})
+
 	b.step("a second, higher limit is told that it does nothing", func(t *testing.T, b browser) {
 		good(town.Admin.Protect(ctx, schema.Protect{RequestID: "low", Name: "cap", Scope: schema.Scope{"elm"}, LimitKW: 200, DurationMin: 600}))(t)
 		b.visitAfresh("/protection")

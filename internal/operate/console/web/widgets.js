@@ -141,6 +141,16 @@ const patienceMs = 400;
 let slowParts = 0;
 
 /**
+ * Acts on a part once it is on the page, since the rest of its screen may be slower.
+ * If the screen has been left or drawn afresh, nothing has the part's id, and nothing is done.
+ * @param {string} id @param {() => void} act
+ */
+function onceShown(id, act) {
+  if (byID(id)) act();
+  else addEventListener('drawn', () => byID(id) && act(), { once: true });
+}
+
+/**
  * The part of a screen that can take seconds with a large fleet. The rest neither waits for it nor fails with it.
  * @param {string} meanwhile @param {Promise<Content>} content
  */
@@ -148,8 +158,8 @@ export async function later(meanwhile, content) {
   const id = `slow-${++slowParts}`;
   const settled = content.catch(error => h('p.problem.failed', {}, explain(error), ' ', h('button.small', { type: 'button', onclick: refresh }, 'Try again')));
   const soon = await Promise.race([settled, new Promise(resolve => setTimeout(resolve, patienceMs))]);
-  // The timeout lets the screen be drawn first. If it has been left or drawn afresh, nothing has this id.
-  if (!soon) settled.then(ready => setTimeout(() => byID(id) && update(byID(id), ready)));
+  // The timeout lets a dialog be drawn first.
+  if (!soon) settled.then(ready => setTimeout(() => onceShown(id, () => update(byID(id), ready))));
   return h('div.stack', { id }, soon || h('div.panel', {}, empty(meanwhile)));
 }
 
@@ -177,9 +187,7 @@ export async function following(draw, lifeMs) {
     }
     setTimeout(glance, glanceMs);
   };
-  // The rest of its screen may be slower.
-  const begin = () => (byID(id) ? glance() : addEventListener('drawn', glance, { once: true }));
-  setTimeout(begin, glanceMs);
+  setTimeout(() => onceShown(id, glance), glanceMs);
   return h('div.stack', { id }, h('p.problem'), first);
 }
 
