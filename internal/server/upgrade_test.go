@@ -463,6 +463,14 @@ func (u *upgrade) expectKept(want kept) {
 		}
 	}
 	u.expectPaid(want)
+	want.Events = slices.Clone(want.Events)
+	for i := range min(len(want.Events), len(got.Events)) {
+		if was, is := &want.Events[i], got.Events[i].Shortfall; reassessed(got.Record, was, is) {
+			if was.Shortfall, was.ExpectedKW = is, was.AdmittedKW; is != nil {
+				was.ExpectedKW = is.ExpectedKW
+			}
+		}
+	}
 	want.Record, want.Holdings, want.Paid, want.Moved = nil, nil, nil, schema.Home{ID: want.Moved.ID, Transformer: want.Moved.Transformer}
 	if lost := lacks(got, want); lost != "" {
 		u.Errorf("the cluster's answers have changed: %s", lost)
@@ -473,6 +481,29 @@ func (u *upgrade) expectKept(want kept) {
 	ana := must(client.New(client.Config{Servers: []string{u.Servers()[0].URL()}, Token: u.ana, CAPEM: u.Profile.CAPEM}))(u)
 	defer ana.Close()
 	must(ana.Me(u.ctx))(u)
+}
+
+// reassessed reports whether the record has the dispatcher giving an event another shortfall, or none, after the one that it had.
+// The tests' devices draw no less in a cut, so from its tenth minute on any release finds it short.
+func reassessed(record []schema.Entry, was *schema.Event, is *schema.Shortfall) bool {
+	said := func(short *schema.Shortfall) (times []time.Time) {
+		words := "expected to give what was admitted"
+		if short != nil {
+			words = strings.TrimSuffix(strings.TrimPrefix(short.Reason, "Only "), ".")
+		}
+		for _, e := range record {
+			if e.Action != nil && e.Action.Verb == schema.VerbReassess && slices.Contains(e.Events, was.ID) && strings.HasSuffix(e.Action.Detail, words) {
+				times = append(times, e.At)
+			}
+		}
+		return times
+	}
+	if was.Shortfall == nil {
+		return is != nil && len(said(is)) > 0
+	}
+	return slices.ContainsFunc(said(was.Shortfall), func(then time.Time) bool {
+		return !then.Before(was.Shortfall.Since) && slices.ContainsFunc(said(is), then.Before)
+	})
 }
 
 // expectPaid requires final rows and issued statements to be as they were.

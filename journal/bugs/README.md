@@ -306,6 +306,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Two of the console's dialogs act on what has changed since they were shown](console_dialogs_bind_nothing.md)
 - [The console's dialogs misstate what will follow](console_dialogs_misstate_consequences.md)
 - [The console drew an overridden home as held](console_draws_overridden_home_held.md)
+- [The console could say "Adding up the last day's results…" for good](console_drops_a_late_part.md)
 - ["Everything" in the record showed only operators’ actions](console_everything_is_only_actions.md)
 - [The focus jumps to the chosen length whenever another arrives](console_focus_jumps_between_lengths.md)
 - [In a freeze, a shortening's dialog gave another last plan end than followed](console_frozen_shortening_gives_other_end.md)
@@ -1488,6 +1489,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An upgrade turned imported opt-outs into operators' own](upgrade_pins_imported_opt_outs.md)
 - [A call whose scope repeats a name got 409 when it was retried across an upgrade](upgrade_refuses_retry_with_repeated_scope.md)
 - [The upgrade test's own proxy cut an answer short](upgrade_test_proxy_cuts_answer.md)
+- [The tests of upgrades and restores took a reassessment for a lost figure](upgrade_tests_race_a_reassessment.md)
 - [An upgrade unmarked residents' overrides if the cut ended meanwhile](upgrade_unmarks_override.md)
 - [An upgrade forgot which homes had been released](upgrade_unmarks_release.md)
 - [After an upgrade, a vendor's correction changed nothing](upgrade_voids_vendors_correction.md)
