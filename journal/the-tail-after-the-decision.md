@@ -28,7 +28,7 @@ That is 4.3 s of all eight cores. Only a fifth of it is for shards that the serv
 
 **Its own gain** is the time from the decision until the last shard had answered, within one run. That was 0.9 s at 600,000 homes, and 0.8, 0.9 and 1.5 s with 300,000 on five workers. It was 10 s at six million devices. Nothing is armed sooner.
 
-**Costs.** A read straight after the answer waits up to 3 s for the shards that it needs, and then counts them as missing, or asks for a retry. A wait of 30 s [outlasted the client](bugs/reads_time_out_while_a_shard_lacks_a_call.md). The status may count a shard as outstanding just after a call.
+**Costs.** A read straight after the answer waits up to 30 s for the shards that it needs, and then counts them as missing, or asks for a retry. Later reads wait 3 s, since 30 for each [outlasted the client](bugs/reads_time_out_while_a_shard_lacks_a_call.md). The status may count a shard as outstanding just after a call.
 Servers of version 0.8 do not wait before they read, so calls are answered as before until an upgrade is finished.
 
 ## Followers take turns

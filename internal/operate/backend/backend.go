@@ -45,6 +45,7 @@ type Backend struct {
 	GatewayKeys func(name string) string
 
 	vouchesUntil atomic.Int64 // on the host's timer: see CheckCaller
+	arrival      arrival
 	surveys      surveys
 	live         livefeed.Feed
 	finalReports finals[owner.Report]

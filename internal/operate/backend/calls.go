@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"northmere.example/rebound/internal/cluster/host"
@@ -20,14 +21,31 @@ import (
 const (
 	// orderGlance is how long orders are waited for by a reader that can do without them.
 	orderGlance = time.Second
-	// callPatience is how long a shard may lack a call before it counts as unavailable.
-	// It is as long as an owner is waited for, so that a client, which waits 10 s, still hears what the other shards have.
+	// arrivalPatience is how long a call may take to reach its shards, from when a reader first finds one without it.
+	// The preview of a call waits that long in any case, since it would offer too little.
+	arrivalPatience = 30 * time.Second
+	// callPatience is how long other readers wait after that. It is as long as an owner is waited for,
+	// so that a client, which waits 10 s, still hears what the other shards have.
 	callPatience = host.Patience
-	// previewPatience takes its place for the preview of a call, which clients wait longer for, and which would offer too little.
-	previewPatience = 30 * time.Second
 	// anyEvent is what a read is about if every call may bear on it, and noEvent if none can.
 	anyEvent, noEvent = protocol.EventID(0), ^protocol.EventID(0)
 )
+
+// arrival times the newest call that a reader has found some shard to lack.
+type arrival struct {
+	mu    sync.Mutex
+	event protocol.EventID
+	since time.Duration
+}
+
+func (a *arrival) overdue(event protocol.EventID, now time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if event > a.event {
+		a.event, a.since = event, now
+	}
+	return now-a.since >= arrivalPatience
+}
 
 // glanceAtOrders gives some shards a moment to take the orders of admitted events that they are owed now. It returns those events, unless they have.
 func (b *Backend) glanceAtOrders(ctx context.Context, about protocol.EventID, shards ...grid.Shard) (owed []protocol.EventID) {
@@ -60,10 +78,10 @@ func (b *Backend) awaitCalls(ctx context.Context, id grid.Shard, about protocol.
 				})
 			})
 		}
-		switch {
+		switch now := b.Host.Elapsed(); {
 		case len(lacked) == 0:
 			return nil
-		case ctx.Err() != nil || b.Host.Elapsed()-began >= patience || !b.Host.HasMajority() && b.Host.Sync(ctx, host.ControlGroup) != nil:
+		case ctx.Err() != nil || b.arrival.overdue(slices.Max(lacked), now) && now-began >= patience || !b.Host.HasMajority() && b.Host.Sync(ctx, host.ControlGroup) != nil:
 			return schema.Errorf(schema.Unavailable, "event %d is admitted, but has yet to reach shard %d; try again shortly", lacked[0], id)
 		}
 	}
@@ -77,7 +95,7 @@ func (b *Backend) ask(ctx context.Context, id grid.Shard, request owner.Request)
 func (b *Backend) askOfEvent(ctx context.Context, id grid.Shard, event protocol.EventID, request owner.Request) (*owner.Reply, error) {
 	patience := callPatience
 	if request.Preview != nil && request.Preview.Event == 0 {
-		patience = previewPatience
+		patience = arrivalPatience
 	}
 	if !watchesDelivery(request.Query) {
 		if err := b.awaitCalls(ctx, id, event, patience); err != nil {

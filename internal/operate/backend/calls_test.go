@@ -24,6 +24,10 @@ func TestAShardThatLacksACallHoldsUpOnlyItsReadersAndNotForLong(t *testing.T) {
 			c.apply(&control.Decide{Event: id, Offer: commitment.Offer{Firm: 2000}})
 		}
 		began := time.Now()
+		if err := c.backend.syncEvent(t.Context(), 2, []grid.Shard{1, 2}); schema.CodeOf(err) != schema.Unavailable || time.Since(began) < arrivalPatience {
+			t.Errorf("the first reader of the call got %v after %v of simulated time, while slow shards could still take it", err, time.Since(began))
+		}
+		began = time.Now()
 		if err := c.backend.Record(t.Context(), schema.RecordQuery{Event: 2}, nil); schema.CodeOf(err) != schema.Unavailable || time.Since(began) > 4*time.Second {
 			t.Errorf("the record of the event that is lacking got %v after %v of simulated time, and a client waits 10 s", err, time.Since(began))
 		}
