@@ -140,11 +140,14 @@ func (s replanned) Read(position int, into *planner.Transformer) {
 	}
 	into.LastCutEnd = s.lastCutEnd(t)
 	into.Trusted = s.owner.transformers[s.members[position]].trusted
+	unlearned := s.standsIn() && !unsure && !s.protective()
 	for i := range into.Homes {
 		for j := range into.Homes[i].Devices {
 			d := &into.Homes[i].Devices[j]
 			d.RecoverOnly = into.Recovering
-			s.owner.readPlan(d, &t.Ledger.Accounts[d.Account], ordered)
+			account := &t.Ledger.Accounts[d.Account]
+			s.owner.readPlan(d, account, ordered)
+			d.Unlearned = unlearned && d.Replaced != nil && s.owner.stillFits(account, d.Replaced)
 		}
 	}
 }
