@@ -140,14 +140,15 @@ func (s replanned) Read(position int, into *planner.Transformer) {
 	}
 	into.LastCutEnd = s.lastCutEnd(t)
 	into.Trusted = s.owner.transformers[s.members[position]].trusted
-	unlearned := s.standsIn() && !unsure && !s.protective()
+	standsIn := s.standsIn()
 	for i := range into.Homes {
 		for j := range into.Homes[i].Devices {
 			d := &into.Homes[i].Devices[j]
 			d.RecoverOnly = into.Recovering
 			account := &t.Ledger.Accounts[d.Account]
 			s.owner.readPlan(d, account, ordered)
-			d.Unlearned = unlearned && d.Replaced != nil && s.owner.stillFits(account, d.Replaced)
+			d.Unlearned = standsIn && d.Replaced != nil
+			d.Fits = d.Unlearned && !unsure && !s.protective() && s.owner.stillFits(account, d.Replaced)
 		}
 	}
 }

@@ -99,3 +99,29 @@ func TestAStandInStillChangesTheTanksPlansForAnOperator(t *testing.T) {
 		}
 	})
 }
+
+func TestTanksStayInACutThatAStandInMustPlanAgain(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*rig, shard.Order){
+		"a derating": func(r *rig, _ shard.Order) { r.setLimit(70_000) },
+		"protection": func(r *rig, _ shard.Order) { r.protect(r.standingOrder()) },
+		"a shortening": func(r *rig, order shard.Order) {
+			order.Revision, order.End = order.Revision+1, order.End-15
+			r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, order := promiseTanks(t, 800)
+			r.run(int(order.Start - 50 - r.minute(0)))
+			r.standIn()
+			r.run(1)
+			change(r, order)
+			for r.run(49); r.minute(0) < order.End-15; r.run(1) {
+				if free := r.freeTanks(r.minute(0)); free > 0 {
+					t.Fatalf("%d tanks are free %d minutes into the cut", free, r.minute(0)-order.Start)
+				}
+			}
+		})
+	}
+}

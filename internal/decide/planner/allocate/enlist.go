@@ -246,7 +246,7 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 				available++
 				worth := u.allowed >= leastAllowed || u.Programmed() && u.allowed-u.Lack >= leastAllowed
 				if u.Waits {
-					u.enlisted = s.joins && (u.held || x.worthWaiting(s, u, c)) && x.calledOn(s, u, c)
+					u.enlisted = s.joins && (u.held || u.Unlearned || x.worthWaiting(s, u, c)) && x.calledOn(s, u, c)
 					break
 				}
 				if u.Felt && !u.held && !s.Shed.Meets(c) {
