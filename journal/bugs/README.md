@@ -1347,6 +1347,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A hub whose log stalls freezes, and no program exits on an error meanwhile](stalled_log_freezes_hub.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
 - [A stand-in made rows final that were waiting for house meters](stand_in_ends_wait_for_meters.md)
+- [A stand-in freed the water heaters that a promise rested on](stand_in_frees_promised_tanks.md)
 - [A winter in standard time was refused, with no cause](standard_time_winter_is_refused.md)
 - [A bridge that started from a copy blamed the residents](standby_copy_blames_residents.md)
 - [Clocks that were all ahead for seven days made retention erase recent events](standing_gap_erases_record.md)
