@@ -139,6 +139,7 @@ type poster struct {
 	scale       float32
 	own         bool // what it draws is its baseline
 	waits       bool // it is a tank or a car
+	timed       bool // it takes timed holds
 	aside       bool // it gives no reduction, but what it draws is booked
 	protection  protection
 	doubted     []doubted
@@ -167,7 +168,7 @@ type target struct {
 // begin turns to the next device.
 func (p *poster) begin(e *entry, sample *forecast.Sample) {
 	p.entry, p.variance, p.aside = e, sample.Doubt.Own*sample.Doubt.Own, false
-	p.waits = waits(sample.Kind)
+	p.waits, p.timed = waits(sample.Kind), sample.Abilities.Has(protocol.Timed)
 	if p.protection = e.protection; p.protection.minutes == 0 {
 		p.protection.add(sample)
 		p.protection.since = e.sheet.protectedSince
@@ -232,14 +233,17 @@ func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certa
 	} else if baseline, actual = p.scale*baseline, p.scale*actual; p.own {
 		baseline = actual
 	}
-	baseline -= (baseline - actual) * p.protection.share(p.targets, m)
+	withheld := baseline - actual
+	baseline -= withheld * p.protection.share(p.targets, m)
 	var weights [tiers]float32
 	var highest tier
 	for i := range p.targets {
 		weight, tier := p.targets[i].claim(m)
 		weights[tier], highest = weights[tier]+weight, max(highest, tier)
 		if t := &p.targets[i]; t.account != nil && p.into == p.only && m >= t.from { // a draft leaves no trace
-			p.entry.record(t.event, m, actual*part)
+			if p.entry.record(t.event, m, actual*part); p.timed {
+				p.entry.noteWithheld(t.event, m, withheld*part)
+			}
 		}
 	}
 	unwarmed, taken := baseline, float32(0)

@@ -318,6 +318,9 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 		} else {
 			e.noteSilence(sample, held, b.roll.Unanswered(e.slot), b.now)
 		}
+		if sample.Abilities.Has(protocol.Timed) && !p.guesses {
+			e.mendDismissed(sample)
+		}
 		for i, a := range s.accounts {
 			if !a.measures(e) {
 				continue

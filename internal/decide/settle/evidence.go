@@ -174,7 +174,7 @@ func (w *weighing) excuse() {
 		by, scaled, t := min(rated/(rated-unseen), 1/r.scale), *r, w.traceOf(e)
 		scaled.baseline, scaled.actual, scaled.elsewhere, scaled.rebound = by*r.baseline, by*r.actual, by*r.elsewhere, by*r.rebound
 		for i, wh := range t.drew {
-			t.drew[i] = wholeWattHours(by * float32(wh))
+			t.drew[i] = whole16(by * float32(wh))
 		}
 		w.put(e, scaled, t)
 	}
@@ -264,7 +264,7 @@ func (w *weighing) replace(e *entry, r row) {
 		for i, wh := range sum.drew {
 			m := w.from + Quarter*protocol.Minute(i)
 			if _, has := t.at(m); has && sum.drewRated[i] > 0 {
-				t.drew[(m-t.from)/Quarter] = wholeWattHours(wh * float32(e.rated) / sum.drewRated[i])
+				t.drew[(m-t.from)/Quarter] = whole16(wh * float32(e.rated) / sum.drewRated[i])
 			}
 		}
 		// It draws as they did in each minute that its own plan left free.
@@ -298,7 +298,7 @@ func (w *weighing) shift(r *row, t *trace, more float32) {
 	for i := range t.drew {
 		m := t.from + Quarter*protocol.Minute(i)
 		if minutes := min(m+Quarter, until) - max(m, a.Start); minutes > 0 {
-			t.drew[i] = wholeWattHours(float32(t.drew[i]) + more/60*float32(minutes)/float32(until-a.Start))
+			t.drew[i] = whole16(float32(t.drew[i]) + more/60*float32(minutes)/float32(until-a.Start))
 		}
 	}
 }

@@ -32,7 +32,7 @@ func (g *gap) expectations(yield func(expectation) bool) {
 	// A thermostat feels only the air. What the walls have given up is made good over hours, and not in one run.
 	var walls float32
 	if s := g.sample; s.Exchange > 0 {
-		walls = g.withheld() * s.Exchange / (s.Exchange + s.WallRate + 2) // as if over an hour
+		walls = inWalls(s, g.withheld())
 		if !g.house.Known {
 			owed -= walls
 		}
@@ -94,6 +94,11 @@ func (g *gap) expectations(yield func(expectation) bool) {
 			return
 		}
 	}
+}
+
+// inWalls returns the part of some withheld energy that a house's walls have given up, as if over an hour.
+func inWalls(s *forecast.Sample, withheld float32) float32 {
+	return withheld * s.Exchange / (s.Exchange + s.WallRate + 2)
 }
 
 // miss returns the watt-minutes by which the expectations differ from what was measured.

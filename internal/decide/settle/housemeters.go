@@ -175,7 +175,7 @@ func (a *account) takeReadings(meter *grid.HouseReadings, readings iter.Seq[inta
 				c = a.meters[i].channelOf(meter)
 				a.meters[i].noteReading(meter.Interval, r.From)
 			}
-			c.set(quarter, wholeWattHours(wh))
+			c.set(quarter, whole16(wh))
 		}
 	}
 }

@@ -28,6 +28,8 @@ type trace struct {
 	// began is its first minute, if that is later than its stay's, as when an earlier event opened the stay.
 	// Below level 8 it is left at zero, since an older server may conclude the same figures.
 	began protocol.Minute `wire:"4,since8"`
+	// withheld has the watts by which a timed hold is taken to have cut each minute of the cut, from level 8.
+	withheld []int16 `wire:"5,since8"`
 	// carry is what rounding has left over.
 	carry float32 `wire:"-"`
 }
@@ -69,11 +71,11 @@ func (e *entry) record(event *Event, m protocol.Minute, wattMinutes float32) {
 		t.drew = append(t.drew, make([]int16, i+1-len(t.drew))...)
 	}
 	exact := float32(t.drew[i]) + wattMinutes/60 + t.carry
-	t.drew[i] = wholeWattHours(exact)
+	t.drew[i] = whole16(exact)
 	t.carry = min(max(exact-float32(t.drew[i]), -1), 1)
 }
 
-func wholeWattHours(exact float32) int16 {
+func whole16(exact float32) int16 {
 	return int16(min(max(math.Round(float64(exact)), -math.MaxInt16), math.MaxInt16))
 }
 

@@ -49,10 +49,14 @@ func (b *Book) Archive(id protocol.EventID, feeder string) []byte {
 	for _, e := range s.entries {
 		if s.account(id).measures(e) {
 			rows := slices.DeleteFunc(slices.Clone(e.rows), func(r row) bool { return r.event != id })
+			traces := slices.DeleteFunc(slices.Clone(e.traces), func(t trace) bool { return t.event != id })
+			for i := range traces {
+				traces[i].withheld = nil
+			}
 			part.entries = append(part.entries, &entry{
 				device: e.device, home: e.home, transformer: e.transformer, first: e.first, kind: e.kind,
 				since: e.since, from: e.from, left: e.left, roams: e.roams, passedOn: e.passedOn, guestIn: e.guestIn, rows: rows,
-				traces: slices.DeleteFunc(slices.Clone(e.traces), func(t trace) bool { return t.event != id }),
+				traces: traces,
 			})
 		}
 	}

@@ -2285,6 +2285,15 @@ func (m *trace) WriteWire(w *wire.Writer) {
 			w.Int(4, int64(m.began))
 		}
 	}
+	if w.Has(8) {
+		if len(m.withheld) > 0 {
+			at := w.Begin(5)
+			for i := range m.withheld {
+				w.PutInt(int64(m.withheld[i]))
+			}
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2302,6 +2311,11 @@ func (m *trace) ReadWire(r *wire.Reader) {
 			}
 		case 4:
 			wire.ReadInt(r, &m.began)
+		case 5:
+			rows := wire.Extend(&m.withheld, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -2314,6 +2328,7 @@ func (m *trace) ClearWire() {
 	wire.Zero(&m.from)
 	wire.Zero(&m.drew)
 	wire.Zero(&m.began)
+	wire.Zero(&m.withheld)
 }
 
 // WriteWire is for package wire.
