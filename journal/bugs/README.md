@@ -668,6 +668,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A late move changed the holdout's final rows](late_move_changes_final_rows.md)
 - [A late note listed an override twice](late_note_lists_override_twice.md)
 - [An override just before its plan's end gave no heat, if an extension crossed it](late_override_gets_no_heat.md)
+- [An override of a timed hold that was learned late was recorded, and still paid as held](late_override_is_paid_as_held.md)
 - [A late note missed the settlement](late_override_note_missed_in_settlement.md)
 - [A charger's own stop, told late, strands its car](late_own_stop_strands_car.md)
 - [After a shard moved, a late meter reading replaced its correction](late_reading_undoes_correction_after_move.md)
