@@ -24,15 +24,19 @@ func (e *entry) noteWithheld(event *Event, m protocol.Minute, wattMinutes float3
 	t.withheld[i] = whole16(float32(t.withheld[i]) + wattMinutes)
 }
 
-// mendDismissed corrects, once, each cut that has been booked to its end and is known to have been overridden.
+// mendDismissed corrects, once, each cut that has been booked to its end and whose override was learned late.
 func (e *entry) mendDismissed(sample *forecast.Sample) {
+	const usualDelay = 20 // minutes: a thermostat tells its cloud every 15
 	for _, a := range e.sheet.accounts {
 		t, r := e.findTrace(a.ID), e.findRow(a.ID)
-		if a.final || t == nil || len(t.withheld) == 0 || e.at < a.End.Start() || r == nil || r.held != 0 {
+		if a.final || t == nil || len(t.withheld) == 0 || r == nil || r.held != 0 {
 			continue
 		}
 		i := slices.IndexFunc(e.episodes, func(p grid.Episode) bool { return p.Kind == grid.Overridden && p.By < a.End && p.Until > a.Start })
-		if i >= 0 {
+		if i < 0 {
+			continue
+		}
+		if t.told = t.told || e.sheet.through <= max(e.episodes[i].By+usualDelay, a.Start+1); !t.told && e.at >= a.End.Start() {
 			e.rebookOverride(&a.Event, e.episodes[i], slices.Clone(t.withheld), sample)
 			e.findTrace(a.ID).withheld = nil
 		}
@@ -40,7 +44,7 @@ func (e *entry) mendDismissed(sample *forecast.Sample) {
 }
 
 // rebookOverride has the heater run from an override until its air has caught up, and then draw its baseline.
-// If no more than that was credited, the simulation heard in time, and it knows the house better.
+// If no more than that was credited, the simulation has done so already, and it knows the house better.
 func (e *entry) rebookOverride(event *Event, override grid.Episode, withheld []int16, sample *forecast.Sample) {
 	from, until := max(override.By, event.Start), min(override.Until, event.End, event.Start+protocol.Minute(len(withheld)))
 	var owed, total float32

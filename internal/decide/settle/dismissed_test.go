@@ -49,10 +49,11 @@ func TestALateOverrideChangesNoOtherFigures(t *testing.T) {
 		learned protocol.Minute
 		draws   protocol.Watts // from the override until the cut's end
 	}{
-		"a device that measures":  {1, true, end + 30, 0},
-		"a final row":             {0, true, end + Recovery + 5, 0},
-		"below level 8":           {0, false, end + 30, 0},
-		"a hold that ended in it": {0, true, end + 30, 2000},
+		"a device that measures":      {1, true, end + 30, 0},
+		"a final row":                 {0, true, end + Recovery + 5, 0},
+		"below level 8":               {0, false, end + 30, 0},
+		"one known in the usual time": {0, true, start + 45, 0},
+		"a hold that ended in it":     {0, true, end + 30, 2000},
 	} {
 		h := newTimedHomes(c.stores)
 		h.draw = func(home int, planned protocol.Watts) protocol.Watts {
@@ -64,7 +65,7 @@ func TestALateOverrideChangesNoOtherFigures(t *testing.T) {
 		h.runUntil(c.learned)
 		before := h.settlements()[c.slot]
 		h.tellOfOverride(c.slot, start+30)
-		h.runUntil(h.now + 5)
+		h.runUntil(h.now + 30)
 		if after := h.settlements()[c.slot]; after.ActualKWh != before.ActualKWh || before.Final && !reflect.DeepEqual(before, after) {
 			t.Errorf("%s: %+v became %+v", name, before, after)
 		}

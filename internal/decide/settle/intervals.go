@@ -30,6 +30,8 @@ type trace struct {
 	began protocol.Minute `wire:"4,since8"`
 	// withheld has the watts by which a timed hold is taken to have cut each minute of the cut, from level 8.
 	withheld []int16 `wire:"5,since8"`
+	// told says that an override was known in the usual time, so that the simulation has allowed for it.
+	told bool `wire:"6,since8"`
 	// carry is what rounding has left over.
 	carry float32 `wire:"-"`
 }

@@ -2294,6 +2294,11 @@ func (m *trace) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(8) {
+		if m.told {
+			w.Bool(6, bool(m.told))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2316,6 +2321,8 @@ func (m *trace) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadInt(r, &rows[i])
 			}
+		case 6:
+			wire.ReadBool(r, &m.told)
 		default:
 			r.Skip()
 		}
@@ -2329,6 +2336,7 @@ func (m *trace) ClearWire() {
 	wire.Zero(&m.drew)
 	wire.Zero(&m.began)
 	wire.Zero(&m.withheld)
+	wire.Zero(&m.told)
 }
 
 // WriteWire is for package wire.
