@@ -8,6 +8,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Late in a long recovery, the baseline of inverters in heavy houses sinks](baseline_sinks_late_in_recovery.md)
 - [A cut in sunshine is misreported where batteries charge from panels](batteries_in_sunshine_misreported.md)
 - [A call just after a flicker passes a transformer's limit](call_after_a_flicker_passes_the_limit.md)
+- [At six million devices, a call a minute after a fleet-wide cancel is slow, and is admitted too little](call_after_large_cancel_is_slow_and_short.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
@@ -66,6 +67,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A protected night with two outages overloads a tenth of its transformers](night_58_overloads_after_two_outages.md)
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
+- [A node whose keys date from the middle of a rotation neither joins nor exits](node_from_mid_rotation_runs_on.md)
 - [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
 - [After a short outage in a recovery, homes warm late](outage_in_recovery_keeps_homes_cold.md)
 - [A part of a run whose machine's clock is fast is judged to adopt a plan late](part_on_fast_clock_judged_late.md)

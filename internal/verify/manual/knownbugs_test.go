@@ -10,6 +10,8 @@ import (
 
 // unexpected are the open bugs that no test marks as expected, each with the reason.
 var unexpected = map[string]string{
+	"call_after_large_cancel_is_slow_and_short.md":    "it shows only at full size, and no test asserts a speed",
+	"node_from_mid_rotation_runs_on.md":               "it was seen with real processes, and no test has been written",
 	"cancel_waits_for_the_time.md":                    "its test requires the wait, since no safe fix is known",
 	"ceiling_and_no_holdout_not_shown.md":             "its test covers only the part that is mended",
 	"cuts_overshoot_their_ask.md":                     drawnNights,
