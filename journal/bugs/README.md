@@ -1403,6 +1403,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A target wiped out an extension that was being answered](target_wipes_unanswered_extension.md)
 - [The test of what an ask gets raced a wave of overrides](test_of_asks_raced_overrides.md)
 - [The test of retries failed whenever its drain moved the control group's leader](test_of_retries_forbade_a_new_leader.md)
+- [A test of followers' turns was too heavy for the race detector](test_of_turns_too_heavy_for_the_race_detector.md)
 - [Thermostats that restart by their setpoint are overpaid after a flicker](thermostats_that_restart_by_setpoint_overpaid.md)
 - [3.500 W was read as 3.5 W in a file with tabs](thousands_point_read_as_decimal.md)
 - [A tight protected street passed its limit with charge to spare](tight_street_passes_limit_with_charge_to_spare.md)

@@ -117,8 +117,9 @@ type Config struct {
 	// CheckpointBytes is the least log to apply between two checkpoints of a group. The default is 4 MiB,
 	// or less if the groups are many, since each holds two such stretches in memory.
 	CheckpointBytes int
-	// AuditEvery is described on core.Config.
-	AuditEvery time.Duration
+	// ApplyingBytes and AuditEvery are described on core.Config.
+	ApplyingBytes uint64
+	AuditEvery    time.Duration
 	// Origin is drawn anew for each founding, and is the same on every founder.
 	Origin []byte
 	// MemberOf is the Status.Cluster of an earlier run, kept outside Dir. If it is

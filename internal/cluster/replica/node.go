@@ -172,7 +172,8 @@ func (n *Node) startCore(identity store.Identity) (*core.Core, error) {
 	c, appliers, err := core.Start(core.Config{
 		Hints:    hints,
 		Identity: identity, Address: n.config.Address, Incarnation: rand.Uint64(),
-		CheckpointBytes: n.config.CheckpointBytes, AuditEvery: n.config.AuditEvery, Pressing: n.config.Pressing, Log: n.config.Log,
+		CheckpointBytes: n.config.CheckpointBytes, ApplyingBytes: n.config.ApplyingBytes,
+		AuditEvery: n.config.AuditEvery, Pressing: n.config.Pressing, Log: n.config.Log,
 	}, n.disk, n.config.Machines)
 	if err != nil {
 		return nil, err

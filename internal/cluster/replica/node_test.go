@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -141,7 +142,10 @@ func TestAStuckStateMachineStallsNoOtherGroup(t *testing.T) {
 func TestAFollowerThatWaitsForItsTurnGoesAheadOnceItIsNeeded(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 9)
-	c.adjust = func(config *replica.Config) { config.Cores, config.CheckpointBytes = 1, 1<<30 }
+	const applying = 1 << 10
+	c.adjust = func(config *replica.Config) {
+		config.Cores, config.CheckpointBytes, config.ApplyingBytes = 1, 1<<30, applying
+	}
 	c.start(c.servers...)
 	c.awaitReady()
 	c.write(1)
@@ -157,20 +161,25 @@ func TestAFollowerThatWaitsForItsTurnGoesAheadOnceItIsNeeded(t *testing.T) {
 		}
 	}
 	// Two groups take both of the followers' turns.
-	unstuck, stuck := make(chan struct{}), make(chan struct{}, 2)
+	unstuck := make(chan struct{})
 	defer close(unstuck)
 	for _, group := range followed[:2] {
+		var stuck atomic.Bool
 		busy.lists[group].mu.Lock()
-		busy.lists[group].onApply = func() { stuck <- struct{}{}; <-unstuck }
+		busy.lists[group].onApply = func() { stuck.Store(true); <-unstuck }
 		busy.lists[group].mu.Unlock()
-		c.writeTo(group)
-		<-stuck
+		c.await("an applier to stick", func() bool {
+			if at := slices.IndexFunc(c.servers, func(s *server) bool { return s.Status().Groups[group].Leader == s.ID() }); at >= 0 {
+				c.servers[at].Submit(group, 0, []byte("sticky"), func(any, error) {}) // the busy server would never answer, if it has come to lead
+			}
+			return stuck.Load()
+		})
 	}
 	read, led := followed[2], followed[3]
 	for _, group := range []replica.GroupID{read, led} {
 		for range 3 { // more than Raft hands out before some is applied
 			c.await("a write", func() bool {
-				_, err := c.leader(group).Propose(c.ctx, group, append([]byte("big\n"), make([]byte, 9<<20)...))
+				_, err := c.leader(group).Propose(c.ctx, group, append([]byte("big\n"), make([]byte, applying*9/16)...))
 				return err == nil
 			})
 		}

@@ -42,6 +42,8 @@ type Config struct {
 	Incarnation uint64
 	// CheckpointBytes is the least log to apply between two checkpoints of a group.
 	CheckpointBytes int
+	// ApplyingBytes is about the most log that a group's applier is handed before it has applied some. The default is 16 MiB.
+	ApplyingBytes uint64
 	// AuditEvery is how often replicas of small states compare them. The default is a minute.
 	AuditEvery time.Duration
 	// Pressing picks out the entries that GroupStatus.Informed waits for. The default is all.
@@ -84,6 +86,7 @@ type Core struct {
 	// foundingTerms is Identity.FoundingTerms.
 	foundingTerms uint64
 	auditEvery    ticks
+	applyingBytes uint64
 	shipments     int
 	lastRead      uint64
 
@@ -133,6 +136,7 @@ func Start(config Config, disk *store.Store, machines []StateMachine) (*Core, []
 		hints:         config.Hints,
 		foundingTerms: config.Identity.FoundingTerms,
 		auditEvery:    ticks(cmp.Or(config.AuditEvery, defaultAuditEvery) / TickInterval),
+		applyingBytes: cmp.Or(config.ApplyingBytes, 16<<20),
 		log:           config.Log,
 		pressing:      config.Pressing,
 		random:        rand.New(rand.NewPCG(config.Incarnation, config.Identity.Server)),

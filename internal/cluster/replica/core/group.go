@@ -88,7 +88,7 @@ func newGroup(c *Core, id GroupID, saved *store.Saved) (*group, error) {
 		MaxSizePerMsg:             1 << 20,
 		MaxInflightMsgs:           256,
 		MaxInflightBytes:          8 << 20,
-		MaxCommittedSizePerReady:  16 << 20,
+		MaxCommittedSizePerReady:  c.applyingBytes,
 	})
 	return g, err
 }
