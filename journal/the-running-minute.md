@@ -14,3 +14,4 @@ But the record now said that a window had less headroom than was granted and dra
 | Never commit a running minute below what was granted in it | Chosen. It changes one figure in the record, and no decision. |
 
 A ledger sums the running minute once, at the first answer in it. The figure is in snapshots, so the rule waits for format 2. Records written before that can still show the fall.
+While the time is in doubt, the running minute is the one that the clocks show, and not the earliest possible. That rule waits for level 8.

@@ -388,6 +388,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Two ditto marks swallowed the rows between them](ditto_marks_swallow_medical_rows.md)
 - [Beside a doubted device, a running minute's headroom was lowered below what had been drawn](doubt_lowers_running_minutes_headroom.md)
 - [Moving a doubted home freed its old transformer](doubted_home_moved_frees_transformer.md)
+- [After the time was in doubt, a running minute's headroom was lowered below what had been drawn](doubted_time_lowers_running_minutes_headroom.md)
 - [The data screen gave no next step, or a wrong one](doubts_give_no_next_step.md)
 - [Downtime used up the wait for house meters](downtime_uses_up_the_wait_for_meters.md)
 - [A guard that was written wrongly in the query was dropped](dropped_parameter_makes_real_change.md)

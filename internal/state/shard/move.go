@@ -63,7 +63,7 @@ func (a *applier) hearFrom(e Emigrant) {
 		return
 	}
 	l := &a.Transformers[t].Ledger
-	a.bookkeeper.Begin(l, a.now)
+	a.bookkeeper.Begin(l, a.runningMinute())
 	for i := range l.Accounts {
 		switch left := &l.Accounts[i]; {
 		case !left.Departed || left.Slot != slot:

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -12,6 +13,14 @@ import (
 
 // dated returns the command's time, for settlement.
 func (a *applier) dated() protocol.Instant { return max(a.at, a.result.Command.ByClocks) }
+
+// runningMinute returns the minute in which devices are drawing, which a booking will commit again if the clocks are borne out.
+func (a *applier) runningMinute() protocol.Minute {
+	if a.Level.Has(wire.Format8) {
+		return a.dated().Minute()
+	}
+	return a.now
+}
 
 // Redate brings back to the present the releases, unenrolments and ends of lost events that were dated by clocks which were ahead.
 // Only an owner that is sure of the time makes one.

@@ -121,14 +121,15 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 
 // beginMinute prepares every ledger that charges a home for an answer from it.
 func (a *applier) beginMinute(home *Home) {
+	running := a.runningMinute()
 	for _, index := range home.Transformers {
 		t := a.Transformers[index]
 		charged := &t.Ledger
-		if t.Ledger.Begun.From != a.now && a.Unsure(t, a.now) {
+		if t.Ledger.Begun.From != running && a.Unsure(t, running) {
 			charged = new(ledger.Ledger)
-			a.Cautious(charged, t, new(ledger.Booking), a.now)
+			a.Cautious(charged, t, new(ledger.Booking), running)
 		}
-		a.bookkeeper.Begin(charged, a.now)
+		a.bookkeeper.Begin(charged, running)
 		t.Ledger.Begun = charged.Begun
 	}
 }
