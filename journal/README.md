@@ -30,5 +30,5 @@ Figures here belong to the commits that they name, and [the changelog](../CHANGE
 | The device edge | [Wrong times and failed storage](a-device-that-is-told-wrong.md); [the bridge to makers' clouds](the-bridge.md); [abilities, and a freed thermostat](abilities.md); [a readiness loop](edge-readiness-loop.md); [gateways find owners](edge-relay.md); [pacing plans](pacing-plans.md); [making room for callers](making-room-for-callers.md); [why not CoAP](edge-coap.md); [what a report costs](edge-cost-of-a-report.md), and [how it fell](edge-cold-memory-and-wake-ups.md); [a hub in the home](a-hub-in-the-home.md); [reading its drivers](reading-the-drivers.md); [trying it](trying-the-hub.md); [more kW behind it](more-behind-hubs.md) |
 | Speed and scale | [The whole fleet on one machine](speed-of-the-whole-fleet.md); [arming](arming.md); [budgets for work that can wait](budgets.md); [planning aside](planning-aside.md); [a cold call at full size](a-cold-call-at-full-size.md); [what the drills waited for](what-the-drills-waited-for.md); [searching on a sample](searching-on-a-sample.md); [each search once](each-search-once.md); [finding what each feeder can give before booking any](sounding.md); [homes that are armed late](late-joiners.md); [a server's memory](memory.md); [failover under load](failover-under-load.md); [servers at rest](servers-at-rest.md); [on separate machines](separate-machines.md); [sites](sites.md); [six million devices](six-million-devices.md), and [where they wait](where-six-million-devices-wait.md); [a call behind a cancel](a-call-behind-a-cancel.md); [the call at the freeze](the-call-at-the-freeze.md); [a whole night on real servers](the-whole-night-on-real-servers.md) |
 | Operators | [The console](console.md); [what a dialog shows](what-a-dialog-shows.md); [saying what a figure rests on](what-a-figure-rests-on.md); [an event's record](an-events-record.md); [opt-outs beside events](opt-outs-beside-events.md); [imports](imports-refuse-to-guess.md); [what a file says of itself](what-a-file-says-of-itself.md); [imports and corrections](imports-and-corrections.md); [imports in slices](imports-in-slices.md); [adding or replacing a device](adding-or-replacing-a-device.md); [exports and retries](exports-and-retries.md); [late requests](late-requests.md); [when a removal is final](ending-access.md); [a webhook that nothing blocks](webhook-queue.md); [the reconciler](the-reconciler.md); [one planner](one-planner.md); [what a first use found](first-use.md); [paying for a season](paying-for-a-season.md); [a past that really ran](a-past-for-the-demo.md); [the week ahead](the-week-ahead.md); [telling residents](telling-residents.md); [passing an IT review](passing-it-review.md); [rows that are held for a ruling](rows-held-for-a-ruling.md); [how long access outlives the provider's last yes](the-providers-last-yes.md); [what protection leaves over the limit](what-protection-leaves.md); [what protection saved](what-protection-saved.md); [an estimate from a utility's own files](estimate.md); [the live feed](the-live-feed.md) |
-| Mending bugs | [Each bug, open or fixed](bugs/README.md); [freezing a format](freezing-a-format.md); [recalls and floors](recalls-and-floors.md); [what a promise counts](what-a-promise-counts.md); [a request's place](a-requests-place.md); [OpenADR's writes](openadr-writes.md); [going back in history](going-back-in-history.md); [settling by facts](settling-by-facts.md); [the last homes on a tight transformer](last-homes-on-a-tight-transformer.md); [holding homes again](holding-homes-again.md); [knowing a meter by its heaters](a-meters-fingerprint.md); [baselines over walls](baselines-over-walls.md); [histories in parts](histories-in-parts.md); [fixes from unreleased work](fixes-from-unreleased-work.md); [where the documents disagreed](where-the-documents-disagreed.md); [limits that stay](limits-that-stay.md); [auditing the weather](auditing-the-weather.md); [checks put back](checks-put-back.md); [each event has its own homes](each-event-its-own-homes.md); [a protected limit binds every plan](one-limit-for-every-plan.md); [which save an owner goes on from](saves-on-a-wrong-time.md); [strips behind a dead hub](strips-behind-a-dead-hub.md); [time that mends itself](time-that-mends-itself.md); [two hands on one event](two-hands-on-one-event.md); [the checks that changed for format 7](checks-changed-for-format-7.md); [changes take turns](changes-take-turns.md); [aiming a scaled-down cut at its promise](aiming-at-the-promise.md); [final means stored](final-means-stored.md); [models that cannot be read](models-that-cannot-be-read.md); [steadying the audit](steadying-the-audit.md); [the bridge knows only what it saw](the-bridge-knows-what-it-saw.md); [a whole event at six million devices](a-whole-event-at-six-million.md); [where the time goes in version 0.9](where-the-time-goes-in-0-9.md); [a cheaper offer](a-cheaper-offer.md); [the tail after the decision](the-tail-after-the-decision.md); [reading a whole record](reading-a-whole-record.md); [failovers beside a call](failovers-beside-a-call.md); [a smaller server](a-smaller-server.md); [what the store writes, and what it keeps](what-the-store-writes.md); [views at the limits](views-at-the-limits.md); [waves that wait](waves-that-wait.md) |
+| Mending bugs | [Each bug, open or fixed](bugs/README.md); [freezing a format](freezing-a-format.md); [recalls and floors](recalls-and-floors.md); [what a promise counts](what-a-promise-counts.md); [a request's place](a-requests-place.md); [OpenADR's writes](openadr-writes.md); [going back in history](going-back-in-history.md); [settling by facts](settling-by-facts.md); [the last homes on a tight transformer](last-homes-on-a-tight-transformer.md); [holding homes again](holding-homes-again.md); [knowing a meter by its heaters](a-meters-fingerprint.md); [baselines over walls](baselines-over-walls.md); [histories in parts](histories-in-parts.md); [fixes from unreleased work](fixes-from-unreleased-work.md); [where the documents disagreed](where-the-documents-disagreed.md); [limits that stay](limits-that-stay.md); [auditing the weather](auditing-the-weather.md); [checks put back](checks-put-back.md); [each event has its own homes](each-event-its-own-homes.md); [a protected limit binds every plan](one-limit-for-every-plan.md); [which save an owner goes on from](saves-on-a-wrong-time.md); [strips behind a dead hub](strips-behind-a-dead-hub.md); [time that mends itself](time-that-mends-itself.md); [two hands on one event](two-hands-on-one-event.md); [the checks that changed for format 7](checks-changed-for-format-7.md); [changes take turns](changes-take-turns.md); [aiming a scaled-down cut at its promise](aiming-at-the-promise.md); [final means stored](final-means-stored.md); [models that cannot be read](models-that-cannot-be-read.md); [steadying the audit](steadying-the-audit.md); [the bridge knows only what it saw](the-bridge-knows-what-it-saw.md); [a whole event at six million devices](a-whole-event-at-six-million.md); [where the time goes in version 0.9](where-the-time-goes-in-0-9.md); [a cheaper offer](a-cheaper-offer.md); [the tail after the decision](the-tail-after-the-decision.md); [reading a whole record](reading-a-whole-record.md); [failovers beside a call](failovers-beside-a-call.md); [a smaller server](a-smaller-server.md); [what the store writes, and what it keeps](what-the-store-writes.md); [views at the limits](views-at-the-limits.md); [waves that wait](waves-that-wait.md); [the checks that changed beside the work on speed](checks-changed-for-speed.md) |
 | Evidence | [The simulator](simulator.md); [a fair rival](a-fair-rival.md); [distance from the optimum](distance-from-the-optimum.md); [one host for servers and simulators](one-host.md); [judging a run](judging-live-runs.md); [checks that can fail](checks-that-can-fail.md); [checking from outside](checking-from-outside.md); [a winter from outside](checking-a-winter-from-outside.md); [the code against its libraries](contract-review.md); [where the checks were too kind](kind-checks.md); [scenarios that we had not seen](unseen-scenarios.md); [measurements of earlier builds](earlier-measurements.md); [what the fixes cost](what-the-fixes-cost.md); [keeping the seeds that once failed](scripts-of-old-failures.md); [tests that fit a laptop](short-tests.md); [judging the planner by rates](judging-by-rates.md); [the last check of version 0.8](the-last-check.md) |
