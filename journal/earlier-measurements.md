@@ -171,3 +171,40 @@ Version 0.5 ran before each run of [version 0.6's drills](../docs/performance.md
 | Call to armed, p99, which [a cancel after 15 s lengthens](late-joiners.md) | | 17, 17, 17 |
 | A fleet-wide preview | 56, 52, 73 | 5.1, 5.1, 4.3 |
 | A server's memory a home, KiB, after that one call | 9.6, 9.4, 9.6 | 11.0, 10.9, 11.1 |
+
+## Version 0.8 beside 0.7
+
+The first table is of 2a84f1a9.
+
+    rebound sim run scenarios/speed-cold.yaml --mode live --server-cpus 0-19 --until 'd1 16:46:50' --out out
+
+calls 600,000 homes at -21 °C, with no preview and with the scenario's lossy links. The two builds took turns on 32 idle cores. No run had a violation.
+
+| Three runs each; seconds unless named | Version 0.7 | Version 0.8 | Target |
+|---|---|---|---|
+| Admitted, kW a home | 0.671, 0.672, 0.671 | 0.670, 0.670, 0.671 | Within 1% |
+| Call to answer | 6.3, 5.1, 4.9 | 4.8, 5.0, 4.0 | 2.5, missed |
+| First plans armed, p99 | | 5.0, 4.9, 4.1 | 3.5, missed |
+| All armed, p99 | 12.1, 11.2, 10.9 | 7.2, 7.3, 6.6 | 9 |
+| The most memory on a server, GiB | 4.4, 4.2, 4.3 | 4.8, 4.8, 4.5 | 4, missed |
+
+| Where a call's time goes, in two traced runs | Seconds | What binds |
+|---|---|---|
+| Planning every feeder | 3.5, 4.7 | Processors. An offer takes 64 µs a home on a core of its own, which would be 1.9 s. 70% of that is simulation, and no function has over 6% |
+| Booking and deciding | 0.4, 1.1 | Applying the bookings |
+| Until every shard has the order | 1.6, 1.1 | Processors, which by then also send the plans |
+
+These rows are from [other timelines](the-call-at-the-freeze.md), on builds from just before that one. The host withheld up to a fifth of the processors. No run had a violation.
+
+| 600,000 homes; seconds unless named | Each run | Target | What binds |
+|---|---|---|---|
+| Two emergency cuts beside a call, all armed, p99, on perfect links | 0.55 and 0.41; 0.45 and 0.45 | 1.5 | |
+| The same on lossy links | 0.45 and 5.2 | 1.5, missed once | The slow one was answered in 0.3 s. Its last home's wait was not traced |
+| Call to answer with a server killed | 7.8, 9.9, 9.1 | 6 for first plans, missed | Takeovers, and planning on four servers |
+| A site of one server lost in a call, until every shard has an owner | 4.6 | 4, missed | Takeovers beside the call, which was answered in 13 |
+| The slowest new target, answered | 10.6, 6.4, 6.7 | 2, missed | An owner under two minutes old must first work out what it could give. The last run's next two took 0.95 and 0.21 |
+| The live feed's greatest age | 23, 6.7, 7.2 | 15, missed once | That was the run that lost a fifth of its processors |
+| Cores for 100 readers of it | 0.37, 0.22, 0.13 | 0.5 | |
+| `preview --estimate`, on 591f8d0f | 0.8 to 1.1 | 0.3, missed | It costs 22 µs a home, and the target leaves 10 |
+
+**Twice the workers** planned a call to 150,000 homes 2.1 and 1.7 times as fast, in two pairs of runs with three and six workers of two cores. They answered it 1.5 and 1.3 times as fast, against a target of 1.7, since the servers' 0.7 s does not shrink.

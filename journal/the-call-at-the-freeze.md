@@ -1,6 +1,6 @@
 # The call at the freeze
 
-**Question.** With 600,000 homes at -21 °C, which speed targets does version 0.8 meet, and what binds the rest? [The manual](../docs/performance.md#beside-version-07) has the tables. This entry has how they were made, and what was tried.
+**Question.** With 600,000 homes at -21 °C, which speed targets does version 0.8 meet, and what binds the rest? [The earlier measurements](earlier-measurements.md#version-08-beside-07) have the tables. This entry has how they were made, and what was tried.
 
 All ran on a virtual machine of 32 cores, with servers and gateways on 20. The three pairs beside 5446114d lost under 0.2% of their processors to the host. The other full-size runs lost 1 to 19%, and were traced.
 

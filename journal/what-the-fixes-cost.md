@@ -1,6 +1,6 @@
 # What the fixes since 046e874a cost
 
-Measured at 46424c50, unless a link gives another commit. [The full-size call](../docs/performance.md#beside-version-07) was answered 0.2 to 0.8 s later than on 046e874a in each of three pairs, and armed 0.8 to 0.9 s later.
+Measured at 46424c50, unless a link gives another commit. [The full-size call](earlier-measurements.md#version-08-beside-07) was answered 0.2 to 0.8 s later than on 046e874a in each of three pairs, and armed 0.8 to 0.9 s later.
 
 ## Promised kW
 
