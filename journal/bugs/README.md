@@ -1168,6 +1168,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A late restore pays for a cut that was cancelled](restore_pays_for_cut_never_planned.md)
 - [After a restore, a cut whose target had been lowered was paid in full](restore_pays_for_lowered_target.md)
 - [After a restore, a booked peak earned nothing](restore_pays_nothing_for_booked_peak.md)
+- [After a restore, the alarm ended before a call could be planned](restore_pending_ends_before_calls_work.md)
 - [A restore brought back a removed worker and a retired backup key, and did not say so](restore_readmits_unsaid.md)
 - [A restore refused a fresh volume](restore_refuses_fresh_volume.md)
 - [A restore gave out orders' numbers again](restore_reuses_order_numbers.md)

@@ -55,6 +55,8 @@ func (r *Reader) alarms() []schema.Alarm {
 			raise("restore_pending", schema.Warning, "No new cut is planned here until each device has sent back its plan, or has run it to its end. A silent device holds that up for 48 hours.")
 		} else if r.state.Unsure(r.state.Transformers[i], r.owner.Now().Minute()) {
 			raise("restore_pending", schema.Warning, "Some device has not said which plan it holds since the gate was forced. It is counted at its rated power and gets no new cut until it does, or for 48 hours.")
+		} else if r.state.DoubtUndated {
+			raise("restore_pending", schema.Warning, "Its devices have sent back their plans, but no new cut is planned here until the servers are sure of the time.")
 		}
 	}
 	for slot := range grid.Slot(len(r.state.Devices)) {
