@@ -51,11 +51,12 @@ func (r *Reader) alarms() []schema.Alarm {
 		case forecast.MeterDark:
 			raise("power_cut", schema.Warning, "Its meter reads nothing and its devices are silent. Once its houses are cold, it may pick up %.0f kW as the power returns, against a limit of %.1f kW.", t.PeakKW, t.LimitKW)
 		}
-		if r.state.Barred(r.state.Transformers[i], r.owner.Now().Minute()) {
+		switch now := r.owner.Now().Minute(); {
+		case r.state.Barred(r.state.Transformers[i], now):
 			raise("restore_pending", schema.Warning, "No new cut is planned here until each device has sent back its plan, or has run it to its end. A silent device holds that up for 48 hours.")
-		} else if r.state.Unsure(r.state.Transformers[i], r.owner.Now().Minute()) {
+		case r.state.Unsure(r.state.Transformers[i], now):
 			raise("restore_pending", schema.Warning, "Some device has not said which plan it holds since the gate was forced. It is counted at its rated power and gets no new cut until it does, or for 48 hours.")
-		} else if r.state.DoubtUndated {
+		case r.state.DoubtUndated:
 			raise("restore_pending", schema.Warning, "Its devices have sent back their plans, but no new cut is planned here until the servers are sure of the time.")
 		}
 	}
