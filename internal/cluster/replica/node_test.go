@@ -268,6 +268,6 @@ func TestAServerOfAnotherAuthorityCannotJoin(t *testing.T) {
 	defer cancel()
 	c.await("a second of attempts", func() bool { return ctx.Err() != nil })
 	if stranger.ID() != 0 || len(c.servers[0].Status().Members) != 1 {
-		t.Error("it joined")
+		t.Errorf("it has the number %d, and the cluster the members %+v", stranger.ID(), c.servers[0].Status().Members)
 	}
 }
